@@ -1,0 +1,33 @@
+package io.fairbuzz.server.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Consumes a replicated log. Methods are called one at a time, not always on the same thread. An exception halts the
+ * process. The state starts empty: it is the latest snapshot, if any, plus the entries after it.
+ */
+public interface ReplicatedStateMachine {
+    /** Applies a committed entry. Indexes increase but have gaps, which hold Raft's own entries. Must not block. */
+    void apply(long index, long term, byte[] data);
+
+    /** This replica leads in {@code term}, and {@link #apply} was called for every entry of earlier terms. */
+    void onLeaderStart(long term);
+
+    /** The leadership ended. Entries appended in it may still commit. */
+    void onLeaderStop();
+
+    /**
+     * Writes the state after exactly the entries passed to {@link #apply} so far into the existing, empty {@code
+     * directory}, as regular files that are never modified afterward (hard links are fine). The caller fsyncs them.
+     * Further entries may be passed before the future completes.
+     */
+    CompletableFuture<Void> saveSnapshot(Path directory);
+
+    /**
+     * Replaces the whole state before returning. {@code directory} must not be modified and may be deleted afterward.
+     * It also holds files of the replication layer, whose names start with two underscores.
+     */
+    void loadSnapshot(Path directory) throws IOException;
+}

@@ -1,0 +1,47 @@
+package io.fairbuzz.server.transport;
+
+import org.jspecify.annotations.Nullable;
+
+/** Selects the handler of a message between nodes. Codes are part of the wire format and are never reused. */
+public enum MessageType {
+    GATEWAY_TO_SHARD(1, false),
+    SHARD_TO_GATEWAY(2, false),
+    HOST_REQUEST(3, false),
+    HOST_READ(4, true),
+    CONTROL(5, false),
+    ADMIN(6, false),
+    BACKUP(7, true),
+    RAFT(16, false),
+    RAFT_SNAPSHOT(17, true),
+    RAFT_RECOVERY(18, false),
+    RAFT_OVERRIDE(19, false);
+
+    private static final @Nullable MessageType[] TYPES_BY_CODE = new MessageType[256];
+
+    static {
+        for (MessageType type : values()) {
+            TYPES_BY_CODE[type.code] = type;
+        }
+    }
+
+    private final int code;
+    private final boolean bulk;
+
+    MessageType(int code, boolean bulk) {
+        this.code = code;
+        this.bulk = bulk;
+    }
+
+    /** Whether messages of this type, and their responses, use the separate connection for bulk data. */
+    public boolean isBulk() {
+        return bulk;
+    }
+
+    int getCode() {
+        return code;
+    }
+
+    static @Nullable MessageType findByCode(int unsignedByte) {
+        return TYPES_BY_CODE[unsignedByte];
+    }
+}
