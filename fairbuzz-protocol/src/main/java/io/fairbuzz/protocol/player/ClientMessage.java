@@ -1,0 +1,21 @@
+package io.fairbuzz.protocol.player;
+
+import org.jspecify.annotations.Nullable;
+
+/** A message from a player to the server. */
+public sealed interface ClientMessage {
+    /** The first frame of a connection. {@code sessionId} is constant while the client keeps its timing state. */
+    record Join(String token, String sessionId) implements ClientMessage {}
+
+    record Pong(long id) implements ClientMessage {}
+
+    record Displayed(int question) implements ClientMessage {}
+
+    record Answer(
+            int question,
+            String stamp,
+            long reactionMicros,
+            @Nullable String choice) implements ClientMessage {}
+
+    record Pass(int question) implements ClientMessage {}
+}

@@ -1,0 +1,22 @@
+package io.fairbuzz.protocol.player;
+
+/** WebSocket close codes of the player protocol. */
+public final class CloseCodes {
+    /** From a client, on its last connection: gives up the seat. */
+    public static final int NORMAL = 1000;
+
+    /** From a client: ends the connection and keeps the seat. */
+    public static final int GOING_AWAY = 1001;
+
+    public static final int FRAME_TOO_LARGE = 1009;
+    public static final int INVALID_TOKEN = 4001;
+    public static final int TRY_NEXT_ENDPOINT = 4002;
+
+    /** Another session of the player joined. The client must not reconnect. */
+    public static final int REPLACED = 4003;
+
+    /** Protocol violation, rate limit or slow consumer. */
+    public static final int POLICY_VIOLATION = 4004;
+
+    private CloseCodes() {}
+}

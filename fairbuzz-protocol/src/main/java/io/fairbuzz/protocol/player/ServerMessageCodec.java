@@ -1,0 +1,205 @@
+package io.fairbuzz.protocol.player;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fairbuzz.protocol.player.MessageFields.Field;
+import io.fairbuzz.protocol.player.ServerMessage.Cutoff;
+import io.fairbuzz.protocol.player.ServerMessage.FrameError;
+import io.fairbuzz.protocol.player.ServerMessage.Outcome;
+import io.fairbuzz.protocol.player.ServerMessage.Ping;
+import io.fairbuzz.protocol.player.ServerMessage.Prompt;
+import io.fairbuzz.protocol.player.ServerMessage.Receipt;
+import io.fairbuzz.protocol.player.ServerMessage.Refusal;
+import io.fairbuzz.protocol.player.ServerMessage.Ruling;
+import io.fairbuzz.protocol.player.ServerMessage.TopEntry;
+import io.fairbuzz.protocol.player.ServerMessage.Unknown;
+import io.fairbuzz.protocol.player.ServerMessage.Welcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between server messages and the UTF-8 payload of a text frame. A prompt and a ruling each consist of a
+ * prefix, equal for all players of a room, and a suffix for one player.
+ */
+public final class ServerMessageCodec {
+    private ServerMessageCodec() {}
+
+    /** Decodes a payload. Unknown fields are ignored, and an unknown type yields {@link Unknown}. */
+    public static ServerMessage decode(byte[] bytes, int offset, int length) throws MalformedMessageException {
+        MessageFields fields = MessageFields.parse(bytes, offset, length);
+        String type = fields.getString(Field.TYPE);
+        return switch (type) {
+            case "ping" ->
+                new Ping(fields.getLong(Field.ID, Long.MIN_VALUE, Long.MAX_VALUE), fields.getInt(Field.NEXT_MS));
+            case "prompt" -> decodePrompt(fields);
+            case "receipt" -> new Receipt(fields.getInt(Field.QUESTION), fields.getMicros(Field.REACTION_US));
+            case "ruling" -> decodeRuling(fields);
+            case "cutoff" -> new Cutoff(fields.getInt(Field.QUESTION), fields.getMicros(Field.CUTOFF_US));
+            case "refusal" ->
+                new Refusal(
+                        fields.getInt(Field.QUESTION), fields.getString(Field.REASON), fields.getString(Field.DETAIL));
+            case "welcome" ->
+                new Welcome(
+                        fields.getString(Field.ROOM_ID),
+                        fields.getString(Field.PLAYER_ID),
+                        fields.getList(Field.ENDPOINTS, String.class, "an array of strings"));
+            case "error" -> new FrameError(fields.getString(Field.CODE), fields.getString(Field.DETAIL));
+            default -> new Unknown(type);
+        };
+    }
+
+    public static byte[] encode(ServerMessage message) {
+        JsonBuffer output = new JsonBuffer();
+        encode(message, output);
+        return output.toByteArray();
+    }
+
+    /** Appends {@code message} to {@code output}. */
+    public static void encode(ServerMessage message, JsonBuffer output) {
+        switch (message) {
+            case Ping ping -> {
+                output.appendSyntax("{\"type\":\"ping\",\"id\":").appendNumber(ping.id());
+                output.appendSyntax(",\"next_ms\":")
+                        .appendNumber(ping.nextMillis())
+                        .appendSyntax("}");
+            }
+            case Receipt receipt -> {
+                output.appendSyntax("{\"type\":\"receipt\",\"question\":").appendNumber(receipt.question());
+                output.appendSyntax(",\"reaction_us\":")
+                        .appendNumber(receipt.reactionMicros())
+                        .appendSyntax("}");
+            }
+            case Prompt prompt -> {
+                appendPromptPrefix(
+                        prompt.question(), prompt.promptJson().getBytes(UTF_8), prompt.answerWindowMillis(), output);
+                appendPromptSuffix(prompt.stamp(), prompt.elapsedMicros(), prompt.eligible(), output);
+            }
+            case Ruling ruling -> {
+                appendRulingPrefix(
+                        ruling.question(),
+                        ruling.digest(),
+                        ruling.winner(),
+                        ruling.rankedCount(),
+                        ruling.top(),
+                        output);
+                appendRulingSuffix(ruling.you(), output);
+            }
+            case Cutoff cutoff -> {
+                output.appendSyntax("{\"type\":\"cutoff\",\"question\":").appendNumber(cutoff.question());
+                output.appendSyntax(",\"cutoff_us\":")
+                        .appendNumber(cutoff.cutoffMicros())
+                        .appendSyntax("}");
+            }
+            case Refusal refusal -> {
+                output.appendSyntax("{\"type\":\"refusal\",\"question\":").appendNumber(refusal.question());
+                output.appendSyntax(",\"reason\":").appendString(refusal.reason());
+                output.appendSyntax(",\"detail\":")
+                        .appendString(refusal.detail())
+                        .appendSyntax("}");
+            }
+            case Welcome welcome -> appendWelcome(welcome, output);
+            case FrameError error -> {
+                output.appendSyntax("{\"type\":\"error\",\"code\":").appendString(error.code());
+                output.appendSyntax(",\"detail\":").appendString(error.detail()).appendSyntax("}");
+            }
+            case Unknown unknown ->
+                output.appendSyntax("{\"type\":").appendString(unknown.type()).appendSyntax("}");
+        }
+    }
+
+    /** Appends the shared part of a prompt. {@code promptJson} must be one valid JSON value in UTF-8. */
+    public static void appendPromptPrefix(int question, byte[] promptJson, int answerWindowMillis, JsonBuffer output) {
+        output.appendSyntax("{\"type\":\"prompt\",\"question\":").appendNumber(question);
+        output.appendSyntax(",\"prompt\":").appendRaw(promptJson);
+        output.appendSyntax(",\"answer_window_ms\":").appendNumber(answerWindowMillis);
+    }
+
+    public static void appendPromptSuffix(String stamp, long elapsedMicros, boolean eligible, JsonBuffer output) {
+        output.appendSyntax(",\"stamp\":").appendString(stamp);
+        if (elapsedMicros > 0) {
+            output.appendSyntax(",\"elapsed_us\":").appendNumber(elapsedMicros);
+        }
+        output.appendSyntax(eligible ? "}" : ",\"eligible\":false}");
+    }
+
+    public static void appendRulingPrefix(
+            int question,
+            String digest,
+            @Nullable String winner,
+            int rankedCount,
+            List<TopEntry> top,
+            JsonBuffer output) {
+        output.appendSyntax("{\"type\":\"ruling\",\"question\":").appendNumber(question);
+        output.appendSyntax(",\"digest\":").appendString(digest).appendSyntax(",\"winner\":");
+        if (winner == null) {
+            output.appendSyntax("null");
+        } else {
+            output.appendString(winner);
+        }
+        output.appendSyntax(",\"ranked_count\":").appendNumber(rankedCount).appendSyntax(",\"top\":[");
+        for (int index = 0; index < top.size(); index++) {
+            TopEntry entry = top.get(index);
+            output.appendSyntax(index == 0 ? "{\"rank\":" : ",{\"rank\":").appendNumber(entry.rank());
+            output.appendSyntax(",\"player_id\":").appendString(entry.playerId());
+            output.appendSyntax(",\"reaction_us\":")
+                    .appendNumber(entry.reactionMicros())
+                    .appendSyntax("}");
+        }
+        output.appendSyntax("]");
+    }
+
+    public static void appendRulingSuffix(Outcome you, JsonBuffer output) {
+        output.appendSyntax(",\"you\":{\"status\":").appendString(you.status());
+        if (you.rank() != null) {
+            output.appendSyntax(",\"rank\":").appendNumber(you.rank());
+        }
+        if (you.reactionMicros() != null) {
+            output.appendSyntax(",\"reaction_us\":").appendNumber(you.reactionMicros());
+        }
+        if (you.reason() != null) {
+            output.appendSyntax(",\"reason\":").appendString(you.reason());
+        }
+        output.appendSyntax("}}");
+    }
+
+    private static void appendWelcome(Welcome welcome, JsonBuffer output) {
+        output.appendSyntax("{\"type\":\"welcome\",\"room_id\":").appendString(welcome.roomId());
+        output.appendSyntax(",\"player_id\":").appendString(welcome.playerId()).appendSyntax(",\"endpoints\":[");
+        for (int index = 0; index < welcome.endpoints().size(); index++) {
+            output.appendSyntax(index == 0 ? "" : ",")
+                    .appendString(welcome.endpoints().get(index));
+        }
+        output.appendSyntax("]}");
+    }
+
+    private static Prompt decodePrompt(MessageFields fields) throws MalformedMessageException {
+        return new Prompt(
+                fields.getInt(Field.QUESTION),
+                fields.getString(Field.STAMP),
+                fields.getValue(Field.PROMPT, String.class, "a JSON value"),
+                fields.getInt(Field.ANSWER_WINDOW_MS),
+                fields.hasValue(Field.ELAPSED_US) ? fields.getMicros(Field.ELAPSED_US) : 0,
+                !fields.hasValue(Field.ELIGIBLE) || fields.getValue(Field.ELIGIBLE, Boolean.class, "a boolean"));
+    }
+
+    private static Ruling decodeRuling(MessageFields fields) throws MalformedMessageException {
+        List<TopEntry> top = new ArrayList<>();
+        for (MessageFields entry : fields.getList(Field.TOP, MessageFields.class, "an array of objects")) {
+            top.add(new TopEntry(
+                    entry.getInt(Field.RANK), entry.getString(Field.PLAYER_ID), entry.getMicros(Field.REACTION_US)));
+        }
+        MessageFields you = fields.getValue(Field.YOU, MessageFields.class, "an object");
+        return new Ruling(
+                fields.getInt(Field.QUESTION),
+                fields.getString(Field.DIGEST),
+                fields.getOptionalString(Field.WINNER),
+                fields.getInt(Field.RANKED_COUNT),
+                top,
+                new Outcome(
+                        you.getString(Field.STATUS),
+                        you.hasValue(Field.RANK) ? you.getInt(Field.RANK) : null,
+                        you.hasValue(Field.REACTION_US) ? you.getMicros(Field.REACTION_US) : null,
+                        you.getOptionalString(Field.REASON)));
+    }
+}

@@ -1,0 +1,182 @@
+package io.fairbuzz.protocol.player;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.fairbuzz.protocol.player.ServerMessage.Outcome;
+import io.fairbuzz.protocol.player.ServerMessage.TopEntry;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlayerCodecTest {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final int OFFSET = 3;
+
+    @Provide
+    Arbitrary<String> createTexts() {
+        return Arbitraries.of("a", "\"", "\\", "\n", "\0", "é", "\u2028", "😀", "</script>")
+                .list()
+                .ofMinSize(1)
+                .ofMaxSize(12)
+                .map(parts -> String.join("", parts));
+    }
+
+    @Property(seed = "1", tries = 200)
+    void clientMessagesRoundTrip(
+            @ForAll("createTexts") String text,
+            @ForAll int question,
+            @ForAll @LongRange(max = PlayerProtocol.MAX_REACTION_MICROS) long micros)
+            throws Exception {
+        for (ClientMessage message : createClientMessages(text, question, micros)) {
+            byte[] encoded = ClientMessageCodec.encode(message);
+            assertThat(ClientMessageCodec.decode(addPadding(encoded), OFFSET, encoded.length))
+                    .isEqualTo(message);
+        }
+    }
+
+    @Property(seed = "2", tries = 200)
+    void serverMessagesRoundTrip(
+            @ForAll("createTexts") String text,
+            @ForAll int question,
+            @ForAll @LongRange(max = PlayerProtocol.MAX_REACTION_MICROS) long micros)
+            throws Exception {
+        String json = MAPPER.writeValueAsString(text);
+        List<TopEntry> top = List.of(new TopEntry(1, text, micros), new TopEntry(2, "b", 5));
+        for (ServerMessage message : List.of(
+                new ServerMessage.Welcome(text, text, List.of(text, "ws://b")),
+                new ServerMessage.Ping(micros, question),
+                new ServerMessage.Prompt(question, text, json, 100, micros, true),
+                new ServerMessage.Prompt(question, text, "{\"a\": [1.50, " + json + "]}", 100, 0, false),
+                new ServerMessage.Prompt(question, text, "null", 100, 0, true),
+                new ServerMessage.Prompt(question, text, "1e400", 100, 0, true),
+                new ServerMessage.Cutoff(question, micros),
+                new ServerMessage.Receipt(question, micros),
+                new ServerMessage.Refusal(question, "late", text),
+                new ServerMessage.Ruling(question, "ab", text, 2, top, new Outcome("ranked", 1, micros, null)),
+                new ServerMessage.Ruling(question, "ab", null, 0, List.of(), new Outcome("refused", null, null, text)),
+                new ServerMessage.FrameError("invalid_json", text),
+                new ServerMessage.Unknown(text))) {
+            byte[] encoded = ServerMessageCodec.encode(message);
+            assertThat(ServerMessageCodec.decode(addPadding(encoded), OFFSET, encoded.length))
+                    .isEqualTo(message);
+        }
+    }
+
+    @Property(seed = "3", tries = 3000)
+    void mutatedFrameIsRejectedOrDecodedLikeTheTreeParser(@ForAll long seed) throws Exception {
+        Random random = new Random(seed);
+        byte[] frame = ClientMessageCodec.encode(
+                createClientMessages("é😀", 12, 250_000).get(random.nextInt(6)));
+        for (int count = random.nextInt(3); count >= 0; count--) {
+            frame[random.nextInt(frame.length)] =
+                    (byte) (random.nextBoolean() ? random.nextInt() : "{}[]\",:\\-.e019".charAt(random.nextInt(14)));
+        }
+        ClientMessage message;
+        try {
+            message = ClientMessageCodec.decode(frame, 0, frame.length);
+        } catch (MalformedMessageException exception) {
+            assertThat(exception.toFrameError().code()).isIn("invalid_json", "invalid_field", "unknown_type");
+            return;
+        }
+        if (message instanceof ClientMessage.Answer answer) {
+            assertThat(answer.reactionMicros())
+                    .isNotNegative()
+                    .isEqualTo(MAPPER.readTree(frame).get("reaction_us").longValue());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "-1",
+                "1.5",
+                "1e3",
+                "\"1\"",
+                "null",
+                "true",
+                "[1]",
+                "9007199254740992",
+                "99999999999999999999",
+                "1,\"reaction_us\":2"
+            })
+    void rejectsInvalidReaction(String value) {
+        assertThatThrownBy(() -> decodeAnswer("\"reaction_us\":" + value)).hasMessageContaining("reaction_us");
+    }
+
+    @Test
+    void limitsChoiceInBytes() throws Exception {
+        String choice = "é".repeat(64);
+        assertThat(decodeAnswer("\"reaction_us\":0,\"choice\":\"" + choice + "\""))
+                .isEqualTo(new ClientMessage.Answer(1, "s", 0, choice));
+        for (String invalidChoice : List.of("\"" + choice + "a\"", "\"\\ud800\"", "7")) {
+            assertThatThrownBy(() -> decodeAnswer("\"reaction_us\":0,\"choice\":" + invalidChoice))
+                    .isInstanceOf(MalformedMessageException.class);
+        }
+    }
+
+    @Test
+    void ignoresUnknownFieldsAndFieldsOfOtherTypes() throws Exception {
+        assertThat(
+                        decodeClientMessage(
+                                "{\"x\":{\"type\":\"join\"},\"reaction_us\":-1.5,\"id\":[{}],\"question\":4,\"type\":\"pass\"}"))
+                .isEqualTo(new ClientMessage.Pass(4));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "[]",
+                "null",
+                "{}",
+                "{\"type\":\"x\"}",
+                "{\"type\":\"pass\"}",
+                "{\"id\":[",
+                "{\"type\":\"pass\",\"question\":1}{}"
+            })
+    void rejectsMalformedFrame(String text) {
+        assertThatThrownBy(() -> decodeClientMessage(text)).isInstanceOf(MalformedMessageException.class);
+    }
+
+    @Test
+    void rejectsDeepNesting() {
+        assertThatThrownBy(() -> decodeClientMessage("{\"id\":" + "[".repeat(2000) + "]".repeat(2000) + "}"))
+                .hasMessageContaining("64 levels");
+    }
+
+    private static List<ClientMessage> createClientMessages(String text, int question, long micros) {
+        return List.of(
+                new ClientMessage.Join(text, text),
+                new ClientMessage.Pong(micros),
+                new ClientMessage.Displayed(question),
+                new ClientMessage.Answer(question, text, micros, text),
+                new ClientMessage.Answer(question, text, micros, null),
+                new ClientMessage.Pass(question));
+    }
+
+    private static ClientMessage decodeAnswer(String fields) throws MalformedMessageException {
+        return decodeClientMessage("{\"type\":\"answer\",\"question\":1,\"stamp\":\"s\"," + fields + "}");
+    }
+
+    private static ClientMessage decodeClientMessage(String text) throws MalformedMessageException {
+        byte[] bytes = text.getBytes(UTF_8);
+        return ClientMessageCodec.decode(bytes, 0, bytes.length);
+    }
+
+    private static byte[] addPadding(byte[] bytes) {
+        byte[] padded = new byte[bytes.length + 2 * OFFSET];
+        System.arraycopy(bytes, 0, padded, OFFSET, bytes.length);
+        return padded;
+    }
+}
