@@ -63,6 +63,10 @@
       <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.zxing</groupId>
+      <artifactId>core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
@@ -76,4 +80,23 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../web/pages</directory>
+        <targetPath>web/pages</targetPath>
+      </resource>
+      <resource>
+        <directory>../web/sdk</directory>
+        <targetPath>web/sdk</targetPath>
+        <includes>
+          <include>*.js</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>
