@@ -1,0 +1,123 @@
+package io.fairbuzz.loadtest.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** The node processes of a local cluster. Keeps each {@code pid} in the manifest current. Thread-safe. */
+public final class ClusterProcesses implements AutoCloseable {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
+
+    private final Path manifestPath;
+    private final JsonNode manifest;
+    private final String apiKey;
+    private final List<NodeProcess> nodes;
+    private final HttpClient httpClient =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    public ClusterProcesses(Path manifestPath) throws IOException {
+        this.manifestPath = manifestPath.toAbsolutePath();
+        this.manifest = JSON.readTree(manifestPath.toFile());
+        this.apiKey = manifest.required("api_key").asText();
+        this.nodes = manifest.required("nodes")
+                .valueStream()
+                .map(entry -> new NodeProcess(entry, pid -> storePid((ObjectNode) entry, pid)))
+                .toList();
+    }
+
+    public List<NodeProcess> getNodes() {
+        return nodes;
+    }
+
+    /** Returns the node that serves {@code endpoint}, an HTTP or WebSocket URL. */
+    public NodeProcess getNodeByEndpoint(URI endpoint) {
+        return nodes.stream()
+                .filter(node -> node.getHttpUrl().getPort() == endpoint.getPort())
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("no node in " + manifestPath + " serves " + endpoint));
+    }
+
+    /** Returns the primary of {@code roomId} according to the first running node that names one. */
+    public Optional<NodeProcess> findPrimary(String roomId) throws IOException, InterruptedException {
+        for (NodeProcess node : nodes) {
+            String room = fetchBody(node, "/v1/rooms/" + roomId).orElse("{}");
+            String primaryId = JSON.readTree(room).path("primary").asText();
+            for (NodeProcess candidate : nodes) {
+                if (candidate.getNodeId().equals(primaryId)) {
+                    return Optional.of(candidate);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    public void waitUntilReady(List<NodeProcess> awaitedNodes) throws IOException, InterruptedException {
+        for (NodeProcess node : awaitedNodes) {
+            Polling.waitUntil(
+                    () -> {
+                        node.checkNoUnexpectedExit();
+                        return fetchBody(node, "/readyz").isPresent();
+                    },
+                    "200 from /readyz on node " + node,
+                    READY_TIMEOUT);
+        }
+    }
+
+    /** Kills every node, starts it with its current command line and waits until all are ready. */
+    public void restartAll() throws IOException, InterruptedException {
+        nodes.forEach(NodeProcess::kill);
+        for (NodeProcess node : nodes) {
+            node.restart();
+        }
+        waitUntilReady(nodes);
+    }
+
+    /** Returns the body of a 200 response, or nothing for another status or an unreachable node. */
+    private Optional<String> fetchBody(NodeProcess node, String route) throws InterruptedException {
+        if (!node.isRunning()) {
+            return Optional.empty();
+        }
+        HttpRequest request = HttpRequest.newBuilder(node.getHttpUrl().resolve(route))
+                .header("Authorization", "Bearer " + apiKey)
+                .timeout(REQUEST_TIMEOUT)
+                .build();
+        try {
+            HttpResponse<String> response = httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+            return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
+        } catch (IOException unreachable) {
+            return Optional.empty();
+        }
+    }
+
+    private synchronized void storePid(ObjectNode manifestEntry, long pid) {
+        manifestEntry.put("pid", pid);
+        try {
+            // createTempFile uses mode 0600, which the API key requires.
+            Path temporaryFile = Files.createTempFile(manifestPath.resolveSibling("."), "cluster", ".tmp");
+            JSON.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), manifest);
+            Files.move(temporaryFile, manifestPath, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot store pid=" + pid + " in " + manifestPath, e);
+        }
+    }
+
+    /** Leaves the nodes running: the launcher stops the processes that the manifest names. */
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+}

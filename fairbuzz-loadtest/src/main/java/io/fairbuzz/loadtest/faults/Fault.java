@@ -1,0 +1,76 @@
+package io.fairbuzz.loadtest.faults;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One entry of a workload's {@code faults} list.
+ *
+ * @param offsetMs delay from the start of {@code round}, or from {@code trigger} if there is one. A negative offset
+ *     from a trigger acts as 0.
+ * @param durationMs time until the fault is undone or the node is restarted
+ */
+public record Fault(
+        @JsonProperty(value = "round", required = true) int round,
+        @JsonProperty("offset_ms") long offsetMs,
+        @JsonProperty(value = "action", required = true) Action action,
+        @JsonProperty(value = "target", required = true) Target target,
+
+        @JsonProperty(value = "duration_ms", required = true)
+        long durationMs,
+
+        @JsonProperty("trigger") @Nullable Trigger trigger) {
+
+    public Fault {
+        if (round < 1) {
+            throw new IllegalArgumentException("faults[].round must be at least 1, but is " + round);
+        }
+        if (durationMs < 0) {
+            throw new IllegalArgumentException("faults[].duration_ms must be at least 0, but is " + durationMs);
+        }
+        if (action == null || target == null) {
+            throw new IllegalArgumentException("faults[].action and faults[].target must not be null");
+        }
+    }
+
+    /** An enum whose JSON form is the constant's name in lower case. */
+    public interface JsonEnum {
+        String name();
+
+        @JsonValue
+        default String getJsonName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public enum Action implements JsonEnum {
+        /** SIGSTOP, then SIGCONT. */
+        PAUSE,
+        /** SIGKILL, then a restart. */
+        KILL,
+        /** SIGKILL of every node, whatever the target, then a restart. */
+        KILL_ALL,
+        /** No bytes pass between the target and the other nodes. Clients still reach it. */
+        PARTITION,
+        /** SIGKILL, then a restart with an empty data directory. */
+        WIPE_DISK,
+        /** SIGKILL, then a restart with the data directory of two rounds earlier. */
+        RESTORE_OLD_DISK
+    }
+
+    public enum Target implements JsonEnum {
+        /** The primary of the largest room. */
+        PRIMARY,
+        /** The node that holds most connections of the largest room. */
+        GATEWAY,
+        /** A node drawn from the seed. */
+        ANY
+    }
+
+    public enum Trigger implements JsonEnum {
+        /** The first ruling frame of the round that a player of the largest room reads. */
+        FIRST_RANKING
+    }
+}

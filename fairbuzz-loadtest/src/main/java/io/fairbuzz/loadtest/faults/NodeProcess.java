@@ -1,0 +1,164 @@
+package io.fairbuzz.loadtest.faults;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signals and restarts one node of a local cluster. Thread-safe. Faults may overlap: the node runs again once every
+ * {@link #pause} has had its {@link #resume} and every {@link #kill} its {@link #restart}.
+ */
+public final class NodeProcess {
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+
+    private final String nodeId;
+    private final URI httpUrl;
+    private final Path dataDirectory;
+    private final List<String> manifestCommand;
+    private final LongConsumer pidListener;
+
+    private List<String> command;
+    private @Nullable ProcessHandle process;
+    private int pauseCount;
+    private int killCount;
+    private Duration killedCpuTime = Duration.ZERO;
+
+    NodeProcess(JsonNode manifestEntry, LongConsumer pidListener) {
+        this.nodeId = manifestEntry.required("node_id").asText();
+        this.httpUrl = URI.create(manifestEntry.required("http_url").asText());
+        this.dataDirectory = Path.of(manifestEntry.required("data_dir").asText());
+        this.manifestCommand = manifestEntry
+                .required("command")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
+        this.pidListener = pidListener;
+        this.command = manifestCommand;
+        this.process = ProcessHandle.of(manifestEntry.required("pid").asLong()).orElse(null);
+    }
+
+    public String getNodeId() {
+        return nodeId;
+    }
+
+    public URI getHttpUrl() {
+        return httpUrl;
+    }
+
+    public Path getDataDirectory() {
+        return dataDirectory;
+    }
+
+    public Path getLogPath() {
+        return dataDirectory.resolveSibling("node.log");
+    }
+
+    public List<String> getManifestCommand() {
+        return manifestCommand;
+    }
+
+    public synchronized List<String> getCommand() {
+        return command;
+    }
+
+    /** Sets the command line of later restarts. */
+    public synchronized void setCommand(List<String> command) {
+        this.command = List.copyOf(command);
+    }
+
+    public synchronized boolean isAlive() {
+        return process != null && process.isAlive();
+    }
+
+    /** Returns whether the node is neither paused nor killed. */
+    public synchronized boolean isRunning() {
+        return pauseCount == 0 && killCount == 0 && isAlive();
+    }
+
+    /** Throws if the process has exited without a {@link #kill}. */
+    public synchronized void checkNoUnexpectedExit() throws IOException {
+        if (killCount == 0 && !isAlive()) {
+            throw new IOException("node " + nodeId + " has exited or is not on this machine; see " + getLogPath());
+        }
+    }
+
+    public synchronized void pause() throws IOException, InterruptedException {
+        if (pauseCount++ == 0) {
+            sendSignal(Signal.STOP);
+        }
+    }
+
+    public synchronized void resume() throws IOException, InterruptedException {
+        if (--pauseCount == 0) {
+            sendSignal(Signal.CONT);
+        }
+    }
+
+    /** Sends SIGKILL, without waiting for the exit. */
+    public synchronized void kill() {
+        if (killCount++ == 0 && process != null) {
+            killedCpuTime = killedCpuTime.plus(process.info().totalCpuDuration().orElse(Duration.ZERO));
+            process.destroyForcibly();
+        }
+    }
+
+    /** Undoes one {@link #kill}, without waiting for readiness. */
+    public synchronized void restart() throws IOException, InterruptedException {
+        if (--killCount > 0) {
+            return;
+        }
+        waitUntilExited();
+        Process child = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogPath().toFile()))
+                .start();
+        process = child.toHandle();
+        pidListener.accept(child.pid());
+        if (pauseCount > 0) {
+            sendSignal(Signal.STOP);
+        }
+    }
+
+    public void waitUntilExited() throws IOException, InterruptedException {
+        Polling.waitUntil(() -> !isAlive(), "node " + nodeId + " to exit", EXIT_TIMEOUT);
+    }
+
+    /** Empties the data directory of a killed node. */
+    public void wipeDisk() throws IOException, InterruptedException {
+        waitUntilExited();
+        DiskImage.emptyDirectory(dataDirectory);
+    }
+
+    /** Takes a crash-consistent copy. The node is paused only for the files that changed during a first pass. */
+    public DiskImage copyDisk(Path imageDirectory) throws IOException, InterruptedException {
+        DiskImage image = new DiskImage(dataDirectory, imageDirectory);
+        image.update();
+        try {
+            pause();
+            image.update();
+        } finally {
+            resume();
+        }
+        return image;
+    }
+
+    synchronized Duration getKilledCpuTime() {
+        return killedCpuTime;
+    }
+
+    private void sendSignal(Signal signal) throws IOException, InterruptedException {
+        if (process != null) {
+            signal.sendTo(process);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return nodeId;
+    }
+}

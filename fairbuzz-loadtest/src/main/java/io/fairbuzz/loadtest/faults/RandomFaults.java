@@ -1,0 +1,38 @@
+package io.fairbuzz.loadtest.faults;
+
+import io.fairbuzz.loadtest.faults.Fault.Action;
+import io.fairbuzz.loadtest.faults.Fault.Target;
+import io.fairbuzz.loadtest.faults.Fault.Trigger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Seeded random fault schedules. */
+public final class RandomFaults {
+    private RandomFaults() {}
+
+    /**
+     * Draws one fault for each round. A quarter follow the first ruling, and the others fall between 100 ms before the
+     * question and 900 ms after it. Each lasts at most half of {@code roundIntervalMs}, which leaves a node time to
+     * recover before the next disk is lost.
+     */
+    public static List<Fault> generate(long seed, int rounds, long roundIntervalMs) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Fault> faults = new ArrayList<>();
+        for (int round = 1; round <= rounds; round++) {
+            Action action = drawElement(random, Action.values());
+            Target target = drawElement(random, Target.values());
+            // Squaring favors durations near the election timeout, where an election races with the recovery.
+            long durationMs = Math.round(Math.pow(random.nextDouble(0.1, 1), 2) * (double) roundIntervalMs / 2);
+            faults.add(
+                    random.nextInt(4) == 0
+                            ? new Fault(round, random.nextLong(5), action, target, durationMs, Trigger.FIRST_RANKING)
+                            : new Fault(round, random.nextLong(-100, 900), action, target, durationMs, null));
+        }
+        return List.copyOf(faults);
+    }
+
+    private static <T> T drawElement(SplittableRandom random, T[] elements) {
+        return elements[random.nextInt(elements.length)];
+    }
+}

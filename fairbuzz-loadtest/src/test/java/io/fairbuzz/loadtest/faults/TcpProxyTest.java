@@ -1,0 +1,44 @@
+package io.fairbuzz.loadtest.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import org.junit.jupiter.api.Test;
+
+class TcpProxyTest {
+    @Test
+    void withholdsDataAndCloseWhileBlocked() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (ServerSocket listener = new ServerSocket(0, 1, loopback);
+                TcpProxy proxy = new TcpProxy(listener.getLocalPort());
+                Socket client = new Socket(
+                        loopback, URI.create("//" + proxy.getAddress()).getPort());
+                Socket server = listener.accept()) {
+            client.getOutputStream().write(1);
+            assertThat(readByte(server, 10_000)).isEqualTo(1);
+
+            proxy.block();
+            server.getOutputStream().write(2);
+            assertThatThrownBy(() -> readByte(client, 100)).isInstanceOf(SocketTimeoutException.class);
+            proxy.unblock();
+            assertThat(readByte(client, 10_000)).isEqualTo(2);
+
+            proxy.block();
+            client.shutdownOutput();
+            assertThatThrownBy(() -> readByte(server, 100)).isInstanceOf(SocketTimeoutException.class);
+            proxy.unblock();
+            assertThat(readByte(server, 10_000)).isEqualTo(-1);
+        }
+    }
+
+    private static int readByte(Socket socket, int timeoutMs) throws IOException {
+        socket.setSoTimeout(timeoutMs);
+        return socket.getInputStream().read();
+    }
+}
