@@ -1,0 +1,51 @@
+package io.fairbuzz.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code fairbuzz} program. Exit code 2 means invalid input, and 1 any other failure. */
+@Command(
+        name = "fairbuzz",
+        description = "Ranks buzzer answers by each player's own reaction time.",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        usageHelpAutoWidth = true,
+        versionProvider = Main.VersionProvider.class)
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        CommandLine commandLine = new CommandLine(new Main());
+        commandLine.addSubcommand(new CommandLine.HelpCommand());
+        return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** Prints one line for invalid input and I/O failures. Any other exception is a defect and keeps its stack trace. */
+    private static int reportFailure(Exception exception, CommandLine commandLine, ParseResult parseResult)
+            throws Exception {
+        boolean invalidInput = exception instanceof IllegalArgumentException;
+        if (!invalidInput && !(exception instanceof IOException) && !(exception instanceof UncheckedIOException)) {
+            throw exception;
+        }
+        // The message of a FileSystemException is only a path; its class names the cause.
+        boolean needsClassName = exception instanceof FileSystemException || exception.getMessage() == null;
+        commandLine.getErr().println("fairbuzz: " + (needsClassName ? exception.toString() : exception.getMessage()));
+        return invalidInput ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
+    }
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"fairbuzz " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.fairbuzz.cli.launcher;
+
+import io.fairbuzz.protocol.cluster.ClusterManifest;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** One run of a node's process. The cluster directory holds {@code ID.properties}, {@code ID/node.log} and {@code ID/data}. */
+final class LocalNode {
+    private static final int LOG_TAIL_LINE_COUNT = 15;
+    private static final int PROBE_TIMEOUT_MILLIS = 2000;
+
+    private final NodeSlot slot;
+    private final Path nodeDirectory;
+    private final List<String> command;
+    private final Process process;
+
+    private LocalNode(NodeSlot slot, Path nodeDirectory, List<String> command) throws IOException {
+        this.slot = slot;
+        this.nodeDirectory = nodeDirectory;
+        this.command = command;
+        this.process = new ProcessBuilder(command)
+                .directory(nodeDirectory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+                .start();
+        process.getOutputStream().close();
+    }
+
+    static LocalNode startProcess(NodeSlot slot, Map<String, String> settings, LocalClusterOptions options)
+            throws IOException {
+        Path nodeDirectory = Files.createDirectories(options.directory().resolve(slot.getNodeId()));
+        Path configFile = options.directory().resolve(slot.getNodeId() + ".properties");
+        ClusterDirectory.writeSettings(configFile, "Rewritten at each start; edit fairbuzz.properties.", settings);
+
+        List<Integer> cpus = CpuList.selectShare(options.serverCpus(), slot.index(), options.nodeCount());
+        List<String> jvmOptions = new ArrayList<>();
+        if (cpus.isEmpty()) {
+            // Every thread pool is sized from the processor count, and the nodes share this machine.
+            int processorCount = Runtime.getRuntime().availableProcessors() / options.nodeCount();
+            jvmOptions.add("-XX:ActiveProcessorCount=" + Math.max(1, processorCount));
+        }
+        jvmOptions.addAll(JavaCommand.readNodeJvmOptions());
+        jvmOptions.addAll(options.jvmOptions());
+        List<String> arguments = List.of("node", "--config", configFile.toString());
+        return new LocalNode(slot, nodeDirectory, JavaCommand.buildCommand(cpus, jvmOptions, arguments));
+    }
+
+    LocalNode restartProcess() throws IOException {
+        if (process.isAlive()) {
+            throw new IllegalStateException("node " + getNodeId() + " is still running");
+        }
+        return new LocalNode(slot, nodeDirectory, command);
+    }
+
+    String getNodeId() {
+        return slot.getNodeId();
+    }
+
+    Path getLogFile() {
+        return nodeDirectory.resolve("node.log");
+    }
+
+    ClusterManifest.NodeEntry toManifestEntry() {
+        String dataDirectory = nodeDirectory.resolve("data").toString();
+        return new ClusterManifest.NodeEntry(getNodeId(), process.pid(), getHttpUrl(), dataDirectory, command);
+    }
+
+    /** Fails as soon as one of {@code requiredNodes} has exited. */
+    void waitUntilReady(Duration timeout, List<LocalNode> requiredNodes) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!isReady()) {
+            for (LocalNode node : requiredNodes) {
+                if (!node.process.isAlive()) {
+                    throw node.createFailure("exited with code " + node.process.exitValue());
+                }
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw createFailure("was not ready after " + timeout.toSeconds() + " s");
+            }
+            Thread.sleep(50);
+        }
+    }
+
+    void requestStop() {
+        process.destroy();
+    }
+
+    void waitForExitOrKill(Duration timeout) {
+        try {
+            process.waitFor(timeout);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+        process.destroyForcibly().onExit().join();
+    }
+
+    private String getHttpUrl() {
+        return "http://" + NodeSlot.HOST + ":" + slot.getClientPort();
+    }
+
+    private boolean isReady() throws IOException {
+        HttpURLConnection connection =
+                (HttpURLConnection) URI.create(getHttpUrl() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
+        connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
+        connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
+        try {
+            return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+        } catch (IOException notListening) {
+            return false;
+        } finally {
+            connection.disconnect();
+        }
+    }
+
+    private IOException createFailure(String problem) throws IOException {
+        List<String> lines = Files.readAllLines(getLogFile());
+        List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size());
+        return new IOException(
+                "node " + getNodeId() + " " + problem + ". End of " + getLogFile() + ":\n" + String.join("\n", tail));
+    }
+}

@@ -1,0 +1,61 @@
+package io.fairbuzz.protocol.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Objects;
+
+/** The content of {@code cluster.json}: how to reach, and how to restart, the nodes of a cluster. */
+public record ClusterManifest(String apiKey, List<NodeEntry> nodes) {
+    public static final String FILE_NAME = "cluster.json";
+
+    /**
+     * One node. An entry for a node on another machine needs only {@code nodeId} and {@code httpUrl}; the others are
+     * then 0 or empty.
+     *
+     * @param pid the process ID of the JVM
+     * @param command restarts the node from any directory
+     */
+    public record NodeEntry(String nodeId, long pid, String httpUrl, String dataDir, List<String> command) {
+        public NodeEntry {
+            Objects.requireNonNull(nodeId, "node_id is missing");
+            Objects.requireNonNull(httpUrl, "http_url is missing");
+            dataDir = Objects.requireNonNullElse(dataDir, "");
+            command = List.copyOf(Objects.requireNonNullElse(command, List.of()));
+        }
+    }
+
+    public ClusterManifest {
+        Objects.requireNonNull(apiKey, "api_key is missing");
+        nodes = List.copyOf(Objects.requireNonNull(nodes, "nodes is missing"));
+    }
+
+    public static ClusterManifest readFile(Path file) throws IOException {
+        try {
+            return ClusterJson.decodeValue(Files.readAllBytes(file), ClusterManifest.class);
+        } catch (UncheckedIOException exception) {
+            throw new IOException(file + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    /** Replaces {@code file} atomically, with mode 0600. */
+    public void writeFile(Path file) throws IOException {
+        Path temporaryFile = Files.createTempFile(
+                file.toAbsolutePath().resolveSibling(""),
+                ".cluster",
+                ".tmp",
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.write(temporaryFile, ClusterJson.encodeIndented(this));
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Omits {@code apiKey}, which is a secret. */
+    @Override
+    public String toString() {
+        return "ClusterManifest" + nodes;
+    }
+}

@@ -1,0 +1,17 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Operator requests, callable on any node and any thread. A future fails with NoSuchElementException for an unknown
+ * node (404), with IllegalStateException for a refused request (409), and with any other exception if a retry is
+ * safe (503).
+ */
+public interface ClusterAdmin {
+    /** Serves {@code GET /v1/cluster}. Without a control leader it reports the cached map. */
+    CompletableFuture<ClusterStatus> getStatus();
+
+    /** Serves {@code PUT} (true) and {@code DELETE} (false) of {@code /v1/cluster/nodes/{node_id}/drain}. */
+    CompletableFuture<Void> setDraining(String nodeId, boolean draining);
+}

@@ -1,0 +1,34 @@
+package io.fairbuzz.server.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's cached copy of the membership and the shard map. Every method is thread-safe, O(1) and never blocks;
+ * the lists are immutable. The copy may be stale, so an unknown shard is no proof that the shard does not exist.
+ */
+public interface ClusterView {
+    /** Returns all shard IDs in ascending order; empty until the cluster has formed. IDs need not be contiguous. */
+    List<Integer> getShardIds();
+
+    /** Returns the shards that take new rooms. Choosing among them uniformly balances players over the nodes. */
+    List<Integer> getShardIdsForNewRooms();
+
+    /** Returns whether {@code shard} was restored from a backup, and so must refuse every write. */
+    boolean isReadOnly(int shard);
+
+    /** Returns the node IDs that hold {@code shard}, preferred leader first; empty if the shard is unknown. */
+    List<String> getReplicas(int shard);
+
+    /** Returns all members, ordered by node ID. */
+    List<Member> getMembers();
+
+    /** Returns the members that may be given players (live and not draining), ordered by node ID. */
+    List<Member> getAvailableMembers();
+
+    @Nullable
+    Member findMember(String nodeId);
+
+    /** Calls {@code listener}, which must not block, after each change. */
+    void addChangeListener(Runnable listener);
+}

@@ -1,0 +1,63 @@
+package io.fairbuzz.server.config;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings that all nodes of a cluster share.
+ *
+ * @param founders node IDs of the first control group; they must never change after {@code cluster init}
+ * @param seeds nodes from which a starting node fetches the cluster map
+ * @param initialNodeCount the first shards are placed once this many nodes have registered
+ * @param readOnlyShardIds restored shards, placed on the founders, which take no new rooms
+ * @param firstShardId the lowest ID of a shard that this cluster creates
+ * @param rebuildDelay how long a node is down before its replicas are rebuilt elsewhere
+ */
+public record ClusterConfig(
+        List<String> founders,
+        List<Seed> seeds,
+        int replicationFactor,
+        int initialNodeCount,
+        List<Integer> readOnlyShardIds,
+        int firstShardId,
+        Duration rebuildDelay) {
+    public static final int MAX_NODE_COUNT = 4096;
+
+    public static ClusterConfig parse(Settings settings) {
+        List<Seed> seeds = settings.getList("cluster.seeds", Seed::parse);
+        List<String> founders = settings.getList("cluster.founders", NodeConfig::parseNodeId);
+        if (seeds.isEmpty()) {
+            throw new ConfigException("required setting cluster.seeds is missing");
+        }
+        if (founders.isEmpty()
+                || founders.size() > 5
+                || founders.stream().distinct().count() < founders.size()) {
+            throw new ConfigException(
+                    "cluster.founders", String.join(",", founders), "expected 1 to 5 distinct node IDs");
+        }
+        int replicationFactor = settings.findValue("cluster.replication_factor", ClusterConfig::parseReplicationFactor)
+                .orElse(3);
+        int firstShardId = settings.getInt("cluster.first_shard_id", 0, 0, Integer.MAX_VALUE - MAX_NODE_COUNT);
+        List<Integer> readOnlyShardIds =
+                settings.getList("cluster.read_only_shards", text -> Settings.parseInt(text, 0, Integer.MAX_VALUE));
+        if (readOnlyShardIds.stream().anyMatch(shardId -> shardId >= firstShardId)) {
+            throw new ConfigException(
+                    "cluster.first_shard_id", firstShardId, "must exceed every ID in cluster.read_only_shards");
+        }
+        return new ClusterConfig(
+                founders,
+                seeds,
+                replicationFactor,
+                settings.getInt("cluster.initial_node_count", founders.size(), founders.size(), MAX_NODE_COUNT),
+                readOnlyShardIds,
+                firstShardId,
+                Duration.ofMillis(settings.getInt("cluster.rebuild_delay_ms", 60_000, 1000, 86_400_000)));
+    }
+
+    private static int parseReplicationFactor(String text) {
+        if (!text.matches("[135]")) {
+            throw new IllegalArgumentException("expected 3 or 5 (or 1, for development only)");
+        }
+        return Integer.parseInt(text);
+    }
+}
