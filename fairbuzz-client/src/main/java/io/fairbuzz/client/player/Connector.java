@@ -1,0 +1,8 @@
+package io.fairbuzz.client.player;
+
+/** Opens connections for a session. */
+@FunctionalInterface
+public interface Connector {
+    /** Starts to connect. {@code listener} is called on the thread that owns the session, never within this call. */
+    Connection openConnection(String endpoint, Connection.Listener listener);
+}

@@ -1,0 +1,31 @@
+package io.fairbuzz.client.player;
+
+import io.fairbuzz.protocol.player.ServerMessage;
+
+/** The events of a {@link PlayerSession}. A callback may call the session. */
+public interface PlayerListener {
+    /** Called for each connection that joins. */
+    default void onWelcome(PlayerSession session, ServerMessage.Welcome welcome) {}
+
+    /** Called once for each question. The reaction time counts from this call. */
+    default void onPrompt(PlayerSession session, ServerMessage.Prompt prompt) {}
+
+    default void onCutoff(ServerMessage.Cutoff cutoff) {}
+
+    /** The session passed on {@code question}, on request or because the cutoff passed. */
+    default void onPass(int question) {}
+
+    /** Called for each copy: the server replies to every resent answer. */
+    default void onReceipt(ServerMessage.Receipt receipt) {}
+
+    /** Called for each copy. */
+    default void onRefusal(ServerMessage.Refusal refusal) {}
+
+    /** Called once for each question. */
+    default void onRuling(ServerMessage.Ruling ruling) {}
+
+    default void onFrameError(ServerMessage.FrameError error) {}
+
+    /** The server ended the session with close code 4001 or 4003. It does not reconnect. */
+    default void onSessionEnd(int closeCode) {}
+}

@@ -1,0 +1,260 @@
+package io.fairbuzz.client.player;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session of one player: it times the reaction, passes at the cutoff, and resends an answer until it has a reply.
+ * Time, randomness and connections are injected. Not thread-safe: use it only on the thread of its {@link Scheduler}.
+ */
+public final class PlayerSession {
+    private static final long RESEND_INTERVAL_MICROS = 1_500_000;
+
+    private final SessionConnections connections;
+    private final Scheduler scheduler;
+    private final PlayerListener listener;
+
+    /** The latest question, preceded by those whose answer has no reply yet. */
+    private final List<Question> questions = new ArrayList<>(2);
+
+    private int lastPromptedQuestion;
+    private int lastRuledQuestion;
+
+    /**
+     * Creates a session that does nothing until {@link #start()}.
+     *
+     * @param endpoints WebSocket URLs, best first
+     * @param random the source of backoff jitter
+     */
+    public PlayerSession(
+            ClientMessage.Join join,
+            List<String> endpoints,
+            Connector connector,
+            Scheduler scheduler,
+            RandomGenerator random,
+            PlayerListener listener) {
+        this.scheduler = scheduler;
+        this.listener = listener;
+        this.connections = new SessionConnections(this, join, endpoints, connector, scheduler, random);
+    }
+
+    public void start() {
+        connections.openNextConnection();
+    }
+
+    /** Answers with the time since the prompt. Returns false under the conditions of the other overload. */
+    public boolean submitAnswer(int question, @Nullable String choice) {
+        Question state = findQuestion(question);
+        return state != null && submitAnswer(question, scheduler.getTimeMicros() - state.startMicros, choice);
+    }
+
+    /**
+     * Answers with a time that the caller measured, which includes the prompt's {@code elapsedMicros}. Returns false,
+     * and sends nothing, if the player has no prompt for {@code question}, is not eligible, or has answered or passed.
+     */
+    public boolean submitAnswer(int question, long reactionMicros, @Nullable String choice) {
+        Question state = findQuestion(question);
+        if (state == null || !canSubmit(state)) {
+            return false;
+        }
+        state.submission = new ClientMessage.Answer(question, state.prompt.stamp(), reactionMicros, choice);
+        sendUntilReplied(state, state.submission);
+        return true;
+    }
+
+    /** Declines {@code question}. The session also does this by itself when the cutoff passes. */
+    public boolean submitPass(int question) {
+        Question state = findQuestion(question);
+        if (state == null || !canSubmit(state) || question <= lastRuledQuestion) {
+            return false;
+        }
+        state.submission = new ClientMessage.Pass(question);
+        connections.broadcastMessage(state.submission);
+        listener.onPass(question);
+        return true;
+    }
+
+    /** Sends another copy of the answer or pass for {@code question}, also if it has a reply. */
+    public void resendSubmission(int question) {
+        Question state = findQuestion(question);
+        if (state != null && state.submission != null) {
+            connections.broadcastMessage(state.submission);
+        }
+    }
+
+    /** Drops every connection and joins the next endpoint at once, for example after a change of network. */
+    public void reconnect() {
+        if (!connections.isStopped()) {
+            connections.closeOthers(null, Connection.ABNORMAL_CLOSURE);
+            connections.openNextConnection();
+        }
+    }
+
+    /** Ends the session and gives up the seat. */
+    public void leaveRoom() {
+        endSession(CloseCodes.NORMAL);
+    }
+
+    /** Ends the session and keeps the seat for another session. */
+    public void disconnect() {
+        endSession(CloseCodes.GOING_AWAY);
+    }
+
+    /** Ends the session without closing or sending anything, as a device does that loses power. */
+    public void halt() {
+        connections.stop();
+    }
+
+    /** Returns the endpoint of the newest connection that has joined, or null if there is none. */
+    public @Nullable String getCurrentEndpoint() {
+        return connections.getCurrentEndpoint();
+    }
+
+    void handleSessionEnd(int closeCode) {
+        disconnect();
+        listener.onSessionEnd(closeCode);
+    }
+
+    void handleMessage(SessionConnections.Entry connection, ServerMessage message) {
+        switch (message) {
+            case ServerMessage.Welcome welcome -> {
+                // A closed question has no repeated prompt that would trigger the resend.
+                questions.forEach(state -> resendIfUnsettled(state, connection));
+                listener.onWelcome(this, welcome);
+            }
+            case ServerMessage.Prompt prompt -> handlePrompt(connection, prompt);
+            case ServerMessage.Cutoff cutoff -> handleCutoff(cutoff);
+            case ServerMessage.Receipt receipt -> {
+                markReplied(receipt.question());
+                listener.onReceipt(receipt);
+            }
+            case ServerMessage.Refusal refusal -> {
+                markReplied(refusal.question());
+                listener.onRefusal(refusal);
+            }
+            case ServerMessage.Ruling ruling -> handleRuling(connection, ruling);
+            case ServerMessage.FrameError error -> {
+                // An error names no question, and an answer is the only frame with content from the caller.
+                questions.forEach(state -> state.replied |= state.isAwaitingReply());
+                listener.onFrameError(error);
+            }
+            case ServerMessage.Ping _, ServerMessage.Unknown _ -> {}
+        }
+    }
+
+    private void handlePrompt(SessionConnections.Entry connection, ServerMessage.Prompt prompt) {
+        if (prompt.question() <= Math.max(lastPromptedQuestion, lastRuledQuestion)) {
+            Question repeated = findQuestion(prompt.question());
+            if (repeated != null) {
+                resendIfUnsettled(repeated, connection);
+            }
+            return;
+        }
+        lastPromptedQuestion = prompt.question();
+        questions.removeIf(state -> !state.isAwaitingReply());
+        Question state = new Question(prompt, scheduler.getTimeMicros() - prompt.elapsedMicros());
+        questions.add(state);
+        connection.sendMessage(new ClientMessage.Displayed(prompt.question()));
+        listener.onPrompt(this, prompt);
+        schedulePass(state);
+    }
+
+    private void handleCutoff(ServerMessage.Cutoff cutoff) {
+        Question state = findQuestion(cutoff.question());
+        if (state != null && cutoff.cutoffMicros() < state.cutoffMicros) {
+            state.cutoffMicros = cutoff.cutoffMicros();
+            schedulePass(state);
+            listener.onCutoff(cutoff);
+        }
+    }
+
+    private void handleRuling(SessionConnections.Entry connection, ServerMessage.Ruling ruling) {
+        if (ruling.question() <= lastRuledQuestion) {
+            return;
+        }
+        lastRuledQuestion = ruling.question();
+        // Hedged connections are surplus between questions. The one that delivered the ruling first is kept.
+        if (lastRuledQuestion >= lastPromptedQuestion) {
+            connections.closeOthers(connection, CloseCodes.GOING_AWAY);
+        }
+        listener.onRuling(ruling);
+    }
+
+    /** The cutoff is inclusive, so the pass is due 1 microsecond after it. */
+    private void schedulePass(Question state) {
+        long dueMicros = Math.max(scheduler.getTimeMicros(), state.startMicros + state.cutoffMicros + 1);
+        scheduler.scheduleAt(dueMicros, () -> submitPass(state.prompt.question()));
+    }
+
+    private void sendUntilReplied(Question state, ClientMessage answer) {
+        if (!state.replied && !connections.isStopped()) {
+            connections.broadcastMessage(answer);
+            scheduler.scheduleAfter(RESEND_INTERVAL_MICROS, () -> sendUntilReplied(state, answer));
+        }
+    }
+
+    private void resendIfUnsettled(Question state, SessionConnections.Entry connection) {
+        boolean isOpenPass =
+                state.submission instanceof ClientMessage.Pass && state.prompt.question() > lastRuledQuestion;
+        if (state.submission != null && (isOpenPass || state.isAwaitingReply())) {
+            connection.sendMessage(state.submission);
+        }
+    }
+
+    /** A reply without a submission belongs to an earlier session of this player, whose answer binds. */
+    private boolean canSubmit(Question state) {
+        return state.submission == null && !state.replied && state.prompt.eligible() && !connections.isStopped();
+    }
+
+    private void markReplied(int question) {
+        Question state = findQuestion(question);
+        if (state != null) {
+            state.replied = true;
+        }
+    }
+
+    private @Nullable Question findQuestion(int question) {
+        for (int index = 0; index < questions.size(); index++) {
+            if (questions.get(index).prompt.question() == question) {
+                return questions.get(index);
+            }
+        }
+        return null;
+    }
+
+    private void endSession(int closeCode) {
+        if (!connections.isStopped()) {
+            connections.closeOthers(null, closeCode);
+            connections.stop();
+        }
+    }
+
+    private static final class Question {
+        final ServerMessage.Prompt prompt;
+
+        /** The time at which the reaction time was 0. */
+        final long startMicros;
+
+        long cutoffMicros;
+
+        @Nullable
+        ClientMessage submission;
+
+        boolean replied;
+
+        Question(ServerMessage.Prompt prompt, long startMicros) {
+            this.prompt = prompt;
+            this.startMicros = startMicros;
+            this.cutoffMicros = prompt.answerWindowMillis() * 1000L;
+        }
+
+        boolean isAwaitingReply() {
+            return submission instanceof ClientMessage.Answer && !replied;
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package io.fairbuzz.client.player;
+
+/** A monotonic clock with timers. Tasks run on the thread that owns the session. */
+public interface Scheduler {
+    long getTimeMicros();
+
+    /** Runs {@code task} once {@link #getTimeMicros()} has reached {@code dueMicros}, and never within this call. */
+    void scheduleAt(long dueMicros, Runnable task);
+
+    default void scheduleAfter(long delayMicros, Runnable task) {
+        scheduleAt(getTimeMicros() + delayMicros, task);
+    }
+}

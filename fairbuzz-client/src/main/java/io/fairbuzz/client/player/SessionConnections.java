@@ -1,0 +1,239 @@
+package io.fairbuzz.client.player;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.PlayerProtocol;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The connections of one session: joins, pongs, reconnection with backoff, and hedging. */
+final class SessionConnections {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long OVERDUE_MICROS = PlayerProtocol.OVERDUE_MILLIS * 1000L;
+    private static final long ANSWER_FRAME_MICROS = PlayerProtocol.ANSWER_FRAME_INTERVAL_MILLIS * 1000L;
+    private static final long MAX_BACKOFF_MICROS = PlayerProtocol.MAX_BACKOFF_MILLIS * 1000L;
+    private static final long BASE_BACKOFF_MICROS = 25_000;
+
+    /** Covers the three round trips of a join on a 900 ms link. Multiplied by the number of connections. */
+    private static final long JOIN_TIMEOUT_MICROS = 3_000_000;
+
+    private final PlayerSession session;
+    private final ClientMessage.Join join;
+    private final Connector connector;
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+
+    /** Oldest first. */
+    private final List<Entry> entries = new ArrayList<>(PlayerProtocol.MAX_CONNECTIONS_PER_SESSION);
+
+    private List<String> endpoints;
+    private int nextEndpointIndex;
+    private int failureCount;
+    private long lastFailureMicros;
+    private long reconnectMicros = Long.MIN_VALUE;
+    private long timerMicros = NEVER;
+    private boolean stopped;
+
+    SessionConnections(
+            PlayerSession session,
+            ClientMessage.Join join,
+            List<String> endpoints,
+            Connector connector,
+            Scheduler scheduler,
+            RandomGenerator random) {
+        if (endpoints.isEmpty()) {
+            throw new IllegalArgumentException("endpoints must not be empty");
+        }
+        this.session = session;
+        this.join = join;
+        this.endpoints = List.copyOf(endpoints);
+        this.connector = connector;
+        this.scheduler = scheduler;
+        this.random = random;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    @Nullable
+    String getCurrentEndpoint() {
+        return entries.reversed().stream()
+                .filter(entry -> entry.welcomed)
+                .map(entry -> entry.endpoint)
+                .findFirst()
+                .orElse(null);
+    }
+
+    void openNextConnection() {
+        if (stopped) {
+            return;
+        }
+        if (entries.size() == PlayerProtocol.MAX_CONNECTIONS_PER_SESSION) {
+            entries.stream()
+                    .filter(entry -> !entry.welcomed)
+                    .findFirst()
+                    .orElse(entries.getFirst())
+                    .close(CloseCodes.GOING_AWAY);
+        }
+        Entry entry = new Entry(selectEndpoint());
+        entries.add(entry);
+        entry.overdueMicros = scheduler.getTimeMicros() + JOIN_TIMEOUT_MICROS * entries.size();
+        entry.connection = connector.openConnection(entry.endpoint, entry);
+        armTimer();
+    }
+
+    /** Sends {@code message} on every connection that has joined. */
+    void broadcastMessage(ClientMessage message) {
+        for (int index = 0; index < entries.size(); index++) {
+            entries.get(index).sendMessage(message);
+        }
+    }
+
+    void closeOthers(@Nullable Entry retained, int closeCode) {
+        for (int index = entries.size() - 1; index >= 0; index--) {
+            if (entries.get(index) != retained) {
+                entries.get(index).close(closeCode);
+            }
+        }
+    }
+
+    /** Ignores every later event, and closes no connection. */
+    void stop() {
+        stopped = true;
+    }
+
+    /** Returns the next endpoint that has no connection, or the next one if all have. */
+    private String selectEndpoint() {
+        for (int attempt = 0; ; attempt++) {
+            String endpoint = endpoints.get(nextEndpointIndex % endpoints.size());
+            nextEndpointIndex = (nextEndpointIndex + 1) % endpoints.size();
+            if (attempt == endpoints.size() || entries.stream().noneMatch(entry -> entry.endpoint.equals(endpoint))) {
+                return endpoint;
+            }
+        }
+    }
+
+    /** Another connection is due when the backoff has ended and every connection is overdue. */
+    private long computeNextConnectMicros() {
+        long dueMicros = reconnectMicros;
+        for (int index = 0; index < entries.size(); index++) {
+            dueMicros = Math.max(dueMicros, entries.get(index).overdueMicros);
+        }
+        return dueMicros;
+    }
+
+    /** Keeps an earlier timer, so that a frame, which postpones the deadline, costs no timer operation. */
+    private void armTimer() {
+        long dueMicros = computeNextConnectMicros();
+        if (dueMicros < timerMicros) {
+            timerMicros = dueMicros;
+            scheduler.scheduleAt(dueMicros, () -> {
+                if (timerMicros == dueMicros) {
+                    timerMicros = NEVER;
+                    connectIfDue();
+                }
+            });
+        }
+    }
+
+    private void connectIfDue() {
+        if (computeNextConnectMicros() <= scheduler.getTimeMicros()) {
+            openNextConnection();
+        } else {
+            armTimer();
+        }
+    }
+
+    private void handleConnectionEnd(Entry entry) {
+        long nowMicros = scheduler.getTimeMicros();
+        // A server that welcomes and then closes at once does not reset the backoff.
+        if (entry.welcomed && nowMicros - lastFailureMicros > 2 * MAX_BACKOFF_MICROS) {
+            failureCount = 0;
+        }
+        long limitMicros = Math.min(MAX_BACKOFF_MICROS, BASE_BACKOFF_MICROS << Math.min(failureCount, 10));
+        reconnectMicros = nowMicros + (failureCount == 0 ? 0 : random.nextLong(limitMicros / 2, limitMicros + 1));
+        failureCount++;
+        lastFailureMicros = nowMicros;
+        connectIfDue();
+    }
+
+    /** One connection and the time at which its next promised frame is overdue. */
+    final class Entry implements Connection.Listener {
+        private final String endpoint;
+        private @Nullable Connection connection;
+        private boolean welcomed;
+        private long frameGapMicros = JOIN_TIMEOUT_MICROS;
+        private long overdueMicros;
+
+        private Entry(String endpoint) {
+            this.endpoint = endpoint;
+        }
+
+        void sendMessage(ClientMessage message) {
+            if (connection == null || !welcomed || stopped) {
+                return;
+            }
+            connection.sendMessage(message);
+            if (message instanceof ClientMessage.Answer) {
+                overdueMicros =
+                        Math.min(overdueMicros, scheduler.getTimeMicros() + ANSWER_FRAME_MICROS + OVERDUE_MICROS);
+                armTimer();
+            }
+        }
+
+        private void close(int closeCode) {
+            entries.remove(this);
+            if (connection != null) {
+                connection.close(closeCode);
+                connection = null;
+            }
+        }
+
+        @Override
+        public void onOpen() {
+            if (connection != null && !stopped) {
+                connection.sendMessage(join);
+            }
+        }
+
+        @Override
+        public void onMessage(ServerMessage message) {
+            if (connection == null || stopped) {
+                return;
+            }
+            if (message instanceof ServerMessage.Ping ping) {
+                connection.sendMessage(new ClientMessage.Pong(ping.id()));
+                frameGapMicros = ping.nextMillis() * 1000L;
+            } else if (message instanceof ServerMessage.Welcome welcome) {
+                welcomed = true;
+                if (!welcome.endpoints().isEmpty() && !welcome.endpoints().equals(endpoints)) {
+                    endpoints = List.copyOf(welcome.endpoints());
+                    nextEndpointIndex = endpoints.indexOf(endpoint) + 1;
+                }
+            }
+            if (welcomed) {
+                overdueMicros = scheduler.getTimeMicros() + frameGapMicros + OVERDUE_MICROS;
+                armTimer();
+            }
+            session.handleMessage(this, message);
+        }
+
+        @Override
+        public void onClose(int closeCode) {
+            if (connection == null || stopped) {
+                return;
+            }
+            connection = null;
+            entries.remove(this);
+            if (closeCode == CloseCodes.INVALID_TOKEN || closeCode == CloseCodes.REPLACED) {
+                session.handleSessionEnd(closeCode);
+            } else {
+                handleConnectionEnd(this);
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+package io.fairbuzz.client.player;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.MalformedMessageException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketVersion;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** One WebSocket. Use it only on the event loop of its {@link WebSocketConnector}. */
+public final class WebSocketConnection extends ChannelInboundHandlerAdapter implements Connection {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WebSocketConnection.class);
+    private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+    private final WebSocketConnector connector;
+    private final Listener listener;
+
+    /** Null once the handshake is complete. */
+    private @Nullable WebSocketClientHandshaker handshaker;
+
+    private @Nullable ChannelHandlerContext context;
+    private boolean closed;
+
+    WebSocketConnection(WebSocketConnector connector, URI endpoint, Listener listener) {
+        this.connector = connector;
+        this.listener = listener;
+        this.handshaker = WebSocketClientHandshakerFactory.newHandshaker(
+                endpoint, WebSocketVersion.V13, null, false, EmptyHttpHeaders.INSTANCE, MAX_MESSAGE_BYTES);
+    }
+
+    public boolean isOpen() {
+        return handshaker == null && !closed;
+    }
+
+    /** Leaves the socket open and unread. */
+    public void stopReading() {
+        if (context != null) {
+            context.channel().config().setAutoRead(false);
+        }
+    }
+
+    @Override
+    public void sendMessage(ClientMessage message) {
+        if (context != null && isOpen()) {
+            context.writeAndFlush(new TextWebSocketFrame(connector.encodeMessage(message)), context.voidPromise());
+        }
+    }
+
+    @Override
+    public void close(int closeCode) {
+        boolean sendsCloseFrame = isOpen() && closeCode != ABNORMAL_CLOSURE;
+        closed = true;
+        if (context != null) {
+            if (sendsCloseFrame) {
+                context.writeAndFlush(new CloseWebSocketFrame(closeCode, ""));
+            }
+            context.close();
+        }
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        this.context = context;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        if (closed) {
+            context.close();
+        } else if (handshaker != null) {
+            handshaker.handshake(context.channel());
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws MalformedMessageException {
+        try {
+            if (closed) {
+                return;
+            }
+            if (message instanceof TextWebSocketFrame frame) {
+                listener.onMessage(connector.decodeMessage(frame.content()));
+            } else if (message instanceof CloseWebSocketFrame frame) {
+                reportClose(frame.statusCode() < 0 ? ABNORMAL_CLOSURE : frame.statusCode());
+            } else if (message instanceof PingWebSocketFrame frame) {
+                context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+            } else if (message instanceof FullHttpResponse response && handshaker != null) {
+                handshaker.finishHandshake(context.channel(), response);
+                context.pipeline().addBefore(context.name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
+                connector.customizePipeline(handshaker.uri(), context.pipeline());
+                handshaker = null;
+                listener.onOpen();
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (!context.executor().isShuttingDown()) {
+            reportClose(ABNORMAL_CLOSURE);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // A failed write arrives here within sendMessage, which must not call the listener.
+        context.executor().execute(() -> handleFailure(cause));
+    }
+
+    void handleFailure(Throwable cause) {
+        LOGGER.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
+                .log("player connection failed: {}", cause.toString());
+        reportClose(ABNORMAL_CLOSURE);
+    }
+
+    private void reportClose(int closeCode) {
+        if (!closed) {
+            close(ABNORMAL_CLOSURE);
+            listener.onClose(closeCode);
+        }
+    }
+}
