@@ -1,0 +1,118 @@
+package io.fairbuzz.core.gateway;
+
+import io.fairbuzz.core.link.LinkTimeouts;
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.RoomSettings;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Schedules a gateway's pings, and finds the connections that have stopped answering them. */
+final class LivenessMonitor {
+    private static final long PING_INTERVAL_MICROS = 2_000_000;
+
+    /** With the interval, this stays below {@link io.fairbuzz.core.link.LinkTimeouts#MAX_FRAME_GAP_MICROS}. */
+    private static final long MAX_PING_POSTPONEMENT_MICROS = 400_000;
+
+    /** Spreads postponed pings over ticks, so that they do not delay reads. */
+    private static final int MAX_OPTIONAL_PINGS_PER_TICK = 100;
+
+    private static final long SCAN_INTERVAL_MICROS = 100_000;
+    private static final int SUSPICION_PROBES_PER_SCAN = 16;
+    private static final long IDLE_TIMEOUT_MICROS = 120_000_000;
+
+    private final GatewayContext context;
+    private final IsolationDetector isolation;
+
+    /** Ordered by {@link PlayerSession#pingDueAt}. A closed session is dropped when its ping is due. */
+    private final Deque<PlayerSession> sessions = new ArrayDeque<>();
+
+    private IsolationDetector.Verdict verdict = IsolationDetector.Verdict.CONNECTED;
+    private long scannedAt;
+
+    LivenessMonitor(GatewayContext context, IsolationDetector isolation) {
+        this.context = context;
+        this.isolation = isolation;
+        this.scannedAt = context.readClock();
+    }
+
+    void addSession(PlayerSession session) {
+        session.pingDueAt = context.readClock() + PING_INTERVAL_MICROS;
+        sessions.addLast(session);
+    }
+
+    boolean hasSessions() {
+        return !sessions.isEmpty();
+    }
+
+    /** Returns whether nearly all connections are silent, which is the service's failure and expires nobody. */
+    boolean isIsolated() {
+        return verdict == IsolationDetector.Verdict.ISOLATED;
+    }
+
+    void tick(long now, long drainedAt, boolean busy) {
+        sendDuePings(now, busy ? 0 : MAX_OPTIONAL_PINGS_PER_TICK);
+        if (now - scannedAt >= SCAN_INTERVAL_MICROS) {
+            scannedAt = now;
+            verdict = isolation.reportCensus(context.gatewayId, countConnections(drainedAt));
+            checkConnections(now, drainedAt);
+        }
+    }
+
+    private void sendDuePings(long now, int optionalCount) {
+        for (int sentCount = 0; !sessions.isEmpty(); sentCount++) {
+            long postponementMicros = sentCount < optionalCount ? 0 : MAX_PING_POSTPONEMENT_MICROS;
+            if (now < sessions.getFirst().pingDueAt + postponementMicros) {
+                return;
+            }
+            PlayerSession session = sessions.removeFirst();
+            if (session.isOpen()) {
+                if (session.isWelcomed()) {
+                    session.sendPing();
+                }
+                addSession(session);
+            }
+        }
+    }
+
+    private IsolationDetector.Census countConnections(long drainedAt) {
+        int silentCount = 0;
+        int activeCount = 0;
+        int responsiveCount = 0;
+        for (PlayerSession session : sessions) {
+            if (session.isOpen() && !session.isAway()) {
+                long idleMicros = drainedAt - session.prober.getLastFrameAt();
+                silentCount += session.prober.getSilenceMicros(drainedAt) >= IsolationDetector.SILENCE_MICROS ? 1 : 0;
+                activeCount += idleMicros < IsolationDetector.SILENCE_MICROS ? 1 : 0;
+                responsiveCount += idleMicros < IsolationDetector.RESPONSIVE_MICROS ? 1 : 0;
+            }
+        }
+        return new IsolationDetector.Census(silentCount, activeCount, responsiveCount);
+    }
+
+    private void checkConnections(long now, long drainedAt) {
+        int remainingProbeCount = verdict == IsolationDetector.Verdict.CONNECTED ? 0 : SUSPICION_PROBES_PER_SCAN;
+        for (PlayerSession session : sessions) {
+            if (!session.isOpen() || !session.isWelcomed()) {
+                continue;
+            }
+            RoomSettings settings = session.room.getSettings();
+            long silenceMicros = session.prober.getSilenceMicros(drainedAt);
+            if (isIsolated() && !session.isAway()) {
+                session.excuseIsolation(now);
+            }
+            if (silenceMicros > IDLE_TIMEOUT_MICROS) {
+                session.disconnect(DisconnectReason.IDLE_TIMEOUT);
+            } else if (silenceMicros
+                    > (session.prober.isSilenceExcused()
+                            ? LinkTimeouts.getReconnectGraceMicros(settings)
+                            : settings.maxLinkDelayMicros())) {
+                session.setAway(true);
+            } else if (session.isReplyOverdue(now)) {
+                session.sendPing();
+            } else if (remainingProbeCount > 0 && session.prober.isIdle(drainedAt - IsolationDetector.SILENCE_MICROS)) {
+                remainingProbeCount--;
+                session.sendPing();
+            }
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.fairbuzz.core.gateway;
+
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.model.SharedRuling;
+
+/**
+ * One player's socket, as the {@link Gateway} sees it. No method may call back into the gateway.
+ *
+ * <p>{@link #sendPrompt} and {@link #sendPing} are timed, so they hand the frame, and all frames before it, to the
+ * socket before they return. The other frames may be deferred, in order.
+ */
+public interface PlayerConnection {
+    void sendWelcome();
+
+    void sendPing(int id, int nextMillis);
+
+    /** {@code elapsedMicros} is {@link io.fairbuzz.core.model.Durations#UNKNOWN} if the frame omits it. */
+    void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros);
+
+    void sendCutoff(int question, long cutoffMicros);
+
+    void sendReceipt(int question, long reactionMicros);
+
+    void sendRefusal(int question, RefusalReason reason);
+
+    /** Consecutive calls for one room pass the same {@code ruling} instance. */
+    void sendRuling(SharedRuling ruling, PlayerOutcome outcome);
+
+    void close(DisconnectReason reason);
+}

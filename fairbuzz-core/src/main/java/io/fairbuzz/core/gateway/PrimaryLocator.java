@@ -1,0 +1,53 @@
+package io.fairbuzz.core.gateway;
+
+import io.fairbuzz.core.link.GatewayPacket;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Probes a shard's replicas for the primary, and tells an election from this gateway being cut off. Uses service time. */
+final class PrimaryLocator {
+    private static final long PROBE_INTERVAL_MICROS = 25_000;
+
+    /** A replica that has not replied for this long is unreachable. */
+    private static final long REPLY_TIMEOUT_MICROS = 1_000_000;
+
+    private record Reply(long receivedAt, @Nullable String leader) {}
+
+    private final ShardNetwork network;
+    private final int shard;
+    private final Map<String, Reply> replies = new HashMap<>();
+    private long nextProbeAt = Long.MIN_VALUE;
+
+    PrimaryLocator(ShardNetwork network, int shard) {
+        this.network = network;
+        this.shard = shard;
+    }
+
+    void probeReplicas(long serviceTime) {
+        if (serviceTime >= nextProbeAt) {
+            nextProbeAt = serviceTime + PROBE_INTERVAL_MICROS;
+            for (String nodeId : network.getReplicas(shard)) {
+                network.sendPacket(nodeId, shard, new GatewayPacket.Probe());
+            }
+        }
+    }
+
+    void recordReply(String nodeId, @Nullable String leader, long serviceTime) {
+        replies.put(nodeId, new Reply(serviceTime, leader));
+        List<String> replicas = network.getReplicas(shard);
+        if (leader != null && replicas.contains(nodeId) && !replicas.contains(leader)) {
+            // The cached shard map is older than the group's membership.
+            network.sendPacket(leader, shard, new GatewayPacket.Probe());
+        }
+    }
+
+    /** Returns whether a primary may exist out of reach: no majority replies, or a replica follows a node that does not. */
+    boolean isCutOff(long serviceTime) {
+        replies.values().removeIf(reply -> serviceTime - reply.receivedAt() > REPLY_TIMEOUT_MICROS);
+        return 2 * replies.size() <= network.getReplicas(shard).size()
+                || replies.values().stream()
+                        .anyMatch(reply -> reply.leader() != null && !replies.containsKey(reply.leader()));
+    }
+}

@@ -1,0 +1,140 @@
+package io.fairbuzz.core.link;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.model.Answer;
+
+/**
+ * What a gateway tells a primary about one connection.
+ */
+public sealed interface GatewayMessage extends Encodable {
+    /** Returns the gateway's number for the connection. */
+    int handle();
+
+    /**
+     * Attaches a connection to its seat.
+     *
+     * @param welcomed whether this repeats a completed join, which must not displace another session
+     * @param lastRuling the last question whose ruling the connection has received, or 0
+     */
+    record Join(
+            int handle,
+            String roomId,
+            String playerId,
+            long sessionHash,
+            boolean welcomed,
+            boolean away,
+            int lastRuling)
+            implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(1)
+                    .writeNumber(handle)
+                    .writeString(roomId)
+                    .writeString(playerId)
+                    .writeNumber(sessionHash)
+                    .writeBoolean(welcomed)
+                    .writeBoolean(away)
+                    .writeNumber(lastRuling);
+        }
+    }
+
+    /**
+     * An answer with a valid stamp, which arrived at least {@code heldMicros} ago.
+     */
+    record SubmitAnswer(int handle, int submissionId, int question, Answer answer, AnswerTiming timing, long heldMicros)
+            implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(2)
+                    .writeNumber(handle)
+                    .writeNumber(submissionId)
+                    .writeNumber(question)
+                    .writeValue(answer)
+                    .writeValue(timing)
+                    .writeNumber(heldMicros);
+        }
+    }
+
+    record SubmitPass(int handle, int submissionId, int question) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(3).writeNumber(handle).writeNumber(submissionId).writeNumber(question);
+        }
+    }
+
+    /**
+     * The deadline has passed or, if not {@code expired}, a new delay sample has extended it.
+     */
+    record ReportExpiry(int handle, int question, boolean expired, long allowanceMicros) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(4)
+                    .writeNumber(handle)
+                    .writeNumber(question)
+                    .writeBoolean(expired)
+                    .writeNumber(allowanceMicros);
+        }
+    }
+
+    record ReportAway(int handle, boolean away) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(5).writeNumber(handle).writeBoolean(away);
+        }
+    }
+
+    /**
+     * The connection has ended.
+     *
+     * @param leaving whether the client gave up the seat
+     * @param question the question whose prompt it got {@code promptAgeMicros} ago, or 0
+     */
+    record Detach(int handle, boolean leaving, int question, long promptAgeMicros) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(6)
+                    .writeNumber(handle)
+                    .writeBoolean(leaving)
+                    .writeNumber(question)
+                    .writeNumber(promptAgeMicros);
+        }
+    }
+
+    /** The gateway is cut off from its clients, so the connection's silence is time lost to the service. */
+    record ReportIsolation(int handle) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(7).writeNumber(handle);
+        }
+    }
+
+    static GatewayMessage read(BinaryReader reader) {
+        return switch (reader.readByte()) {
+            case 1 ->
+                new Join(
+                        reader.readInt(),
+                        reader.readString(),
+                        reader.readString(),
+                        reader.readLong(),
+                        reader.readBoolean(),
+                        reader.readBoolean(),
+                        reader.readInt());
+            case 2 ->
+                new SubmitAnswer(
+                        reader.readInt(),
+                        reader.readInt(),
+                        reader.readInt(),
+                        Answer.read(reader),
+                        AnswerTiming.read(reader),
+                        reader.readLong());
+            case 3 -> new SubmitPass(reader.readInt(), reader.readInt(), reader.readInt());
+            case 4 -> new ReportExpiry(reader.readInt(), reader.readInt(), reader.readBoolean(), reader.readLong());
+            case 5 -> new ReportAway(reader.readInt(), reader.readBoolean());
+            case 6 -> new Detach(reader.readInt(), reader.readBoolean(), reader.readInt(), reader.readLong());
+            case 7 -> new ReportIsolation(reader.readInt());
+            default -> throw reader.createTagError(GatewayMessage.class);
+        };
+    }
+}

@@ -1,0 +1,44 @@
+package io.fairbuzz.core.model;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.Encodable;
+
+/**
+ * When and why a question closed.
+ *
+ * @param durationMicros from the opening to the decision to close, or {@link Durations#UNKNOWN}
+ * @param deadlineMicros the cutoff plus the largest allowance in the room, counted from each player's prompt
+ * @param silentCount eligible players with neither an answer nor a pass
+ * @param failover whether a primary or gateway of the shard failed or stalled while the question was open
+ */
+public record CloseEvidence(Reason reason, long durationMicros, long deadlineMicros, int silentCount, boolean failover)
+        implements Encodable {
+    /** The lowercase name is public; the ordinal is stored. */
+    public enum Reason {
+        /** Every eligible player answered or passed. */
+        ALL_RESPONDED,
+        /** The deadline of the last silent player passed. */
+        DEADLINE,
+        /** Every silent player had left or was away. */
+        PLAYERS_AWAY
+    }
+
+    public static CloseEvidence read(BinaryReader reader) {
+        return new CloseEvidence(
+                reader.readEnum(Reason.values()),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readInt(),
+                reader.readBoolean());
+    }
+
+    @Override
+    public void write(BinaryWriter writer) {
+        writer.writeEnum(reason)
+                .writeNumber(durationMicros)
+                .writeNumber(deadlineMicros)
+                .writeNumber(silentCount)
+                .writeBoolean(failover);
+    }
+}

@@ -1,0 +1,56 @@
+package io.fairbuzz.core.model;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.Encodable;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that a ruling freezes about one player. {@code rank} is 0 for a player outside the ranking. */
+public record PlayerResult(
+        String playerId,
+        boolean eligible,
+        boolean passed,
+        @Nullable JudgedAnswer judged,
+        int rank,
+        @Nullable Boolean correct)
+        implements Encodable {
+    public PlayerOutcome toOutcome() {
+        return judged == null
+                ? PlayerOutcome.NO_ANSWER
+                : new PlayerOutcome(rank, judged.answer().reactionMicros(), judged.refusal());
+    }
+
+    /** Requires {@code rank > 0}. */
+    public RankingEntry toRankingEntry() {
+        Answer answer = requireNonNull(judged).answer();
+        return new RankingEntry(
+                rank,
+                playerId,
+                answer.reactionMicros(),
+                answer.choice(),
+                correct,
+                judged.evidence().getFlags());
+    }
+
+    public static PlayerResult read(BinaryReader reader) {
+        int bits = reader.readByte();
+        return new PlayerResult(
+                reader.readString(),
+                (bits & 1) != 0,
+                (bits & 2) != 0,
+                reader.readOptional(JudgedAnswer::read),
+                reader.readInt(),
+                reader.readOptionalBoolean());
+    }
+
+    @Override
+    public void write(BinaryWriter writer) {
+        writer.writeByte((eligible ? 1 : 0) | (passed ? 2 : 0))
+                .writeString(playerId)
+                .writeOptional(judged)
+                .writeNumber(rank)
+                .writeOptionalBoolean(correct);
+    }
+}
