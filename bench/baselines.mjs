@@ -1,20 +1,20 @@
 // Starts a baseline as one process for each CPU and describes it in a manifest for `fairbuzz load --cluster`.
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { writeFile } from "node:fs/promises";
-import { join } from "node:path";
-import { setTimeout as sleep } from "node:timers/promises";
+import { spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { writeFile } from 'node:fs/promises';
+import { join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
 
 /** Equal to the interval of Fairbuzz's idle probes. */
 const PING_INTERVAL_MS = 2000;
 const START_TIMEOUT_MS = 30_000;
-const HOST = "127.0.0.1";
+const HOST = '127.0.0.1';
 
 /** @type {Record<string, string[]>} */
 export const BASELINE_COMMANDS = {
-  c: [join(import.meta.dirname, "c/epoll-server")],
+  c: [join(import.meta.dirname, 'c/epoll-server')],
   // A larger young generation keeps most scavenges out of a burst.
-  "socket.io": [process.execPath, "--max-semi-space-size=64", join(import.meta.dirname, "socket-io/server.mjs")],
+  'socket.io': [process.execPath, '--max-semi-space-size=64', join(import.meta.dirname, 'socket-io/server.mjs')],
 };
 
 /** @param {import("node:child_process").ChildProcess} child @param {string} httpUrl @returns {Promise<void>} */
@@ -36,10 +36,10 @@ async function waitUntilReady(child, httpUrl) {
 export async function startBaseline(name, cpus, basePort, directory) {
   const servers = cpus.map((cpu, index) => {
     const port = basePort + index;
-    const command = ["taskset", "-c", cpu, ...BASELINE_COMMANDS[name], HOST, port, PING_INTERVAL_MS].map(String);
+    const command = ['taskset', '-c', cpu, ...BASELINE_COMMANDS[name], HOST, port, PING_INTERVAL_MS].map(String);
     const child = spawn(command[0], command.slice(1), {
-      stdio: "inherit",
-      env: { ...process.env, NODE_ENV: "production" },
+      stdio: 'inherit',
+      env: { ...process.env, NODE_ENV: 'production' },
     });
     const node = {
       node_id: `n${port}`,
@@ -48,17 +48,17 @@ export async function startBaseline(name, cpus, basePort, directory) {
       data_dir: directory,
       command,
     };
-    return { child, node, exited: once(child, "exit") };
+    return { child, node, exited: once(child, 'exit') };
   });
   const killProcesses = () => servers.forEach(({ child }) => child.kill());
-  process.once("exit", killProcesses);
+  process.once('exit', killProcesses);
   await Promise.all(servers.map(({ child, node }) => waitUntilReady(child, node.http_url)));
-  const manifestPath = join(directory, "cluster.json");
-  await writeFile(manifestPath, JSON.stringify({ api_key: "unused", nodes: servers.map(({ node }) => node) }));
+  const manifestPath = join(directory, 'cluster.json');
+  await writeFile(manifestPath, JSON.stringify({ api_key: 'unused', nodes: servers.map(({ node }) => node) }));
   return {
     manifestPath,
     async stopProcesses() {
-      process.off("exit", killProcesses);
+      process.off('exit', killProcesses);
       killProcesses();
       await Promise.all(servers.map(({ exited }) => exited));
     },

@@ -19,18 +19,18 @@ const computeSum = (values) => values.reduce((sum, value) => sum + value, 0);
 
 /** @type {Record<string, (report: Report) => number>} */
 const METRICS = {
-  "Service lag p99, ms": (report) => report.service_lag_ms.p99,
-  "Service lag p50, ms": (report) => report.service_lag_ms.p50,
+  'Service lag p99, ms': (report) => report.service_lag_ms.p99,
+  'Service lag p50, ms': (report) => report.service_lag_ms.p50,
   "First round's service lag p99, ms": (report) => report.rounds[0].service_lag_ms.p99,
-  "Prompt lag p99, ms": (report) => report.prompt_lag_ms.p99,
-  "Receipt lag p99, ms": (report) => report.receipt_lag_ms.p99,
-  "Peak answers in 300 ms": (report) => report.peak_answers_per_300ms,
-  "Server CPU for each answer, us": (report) => report.server_cpu_us_per_answer,
-  "Server RSS, MB": (report) => report.server_rss_mb,
-  "Generator lag p99, ms (valid up to 10)": (report) => report.generator_lag_ms.p99,
+  'Prompt lag p99, ms': (report) => report.prompt_lag_ms.p99,
+  'Receipt lag p99, ms': (report) => report.receipt_lag_ms.p99,
+  'Peak answers in 300 ms': (report) => report.peak_answers_per_300ms,
+  'Server CPU for each answer, us': (report) => report.server_cpu_us_per_answer,
+  'Server RSS, MB': (report) => report.server_rss_mb,
+  'Generator lag p99, ms (valid up to 10)': (report) => report.generator_lag_ms.p99,
   Violations: (report) => computeSum(Object.values(report.violations)),
-  "Wrong winners": (report) => report.wrong_winners,
-  "Eligible answers refused": (report) => computeSum(report.links.map((link) => link.eligible_refused)),
+  'Wrong winners': (report) => report.wrong_winners,
+  'Eligible answers refused': (report) => computeSum(report.links.map((link) => link.eligible_refused)),
 };
 
 /** @param {number[]} values @returns {number} */
@@ -64,7 +64,7 @@ export function formatTable(reportsBySystem) {
   rows.splice(
     1,
     0,
-    widths.map((width) => "-".repeat(width)),
+    widths.map((width) => '-'.repeat(width)),
   );
-  return rows.map((row) => `| ${row.map((cell, index) => cell.padEnd(widths[index])).join(" | ")} |\n`).join("");
+  return rows.map((row) => `| ${row.map((cell, index) => cell.padEnd(widths[index])).join(' | ')} |\n`).join('');
 }

@@ -1,4 +1,4 @@
-import { createHash, randomBytes } from "node:crypto";
+import { createHash, randomBytes } from 'node:crypto';
 
 /** Fairbuzz's default `max_link_delay_ms`: a baseline has no estimator and no pause handling. */
 const ALLOWANCE_MS = 3000;
@@ -12,7 +12,7 @@ const TOP_COUNT = 10;
  */
 
 /** @type {(text: string) => string} */
-const computeSha256 = (text) => createHash("sha256").update(text).digest("hex");
+const computeSha256 = (text) => createHash('sha256').update(text).digest('hex');
 
 /** Collects one question's answers and ranks them once every player has replied, or at a fixed deadline. */
 export class Question {
@@ -38,9 +38,9 @@ export class Question {
     this.windowMs = body.answer_window_ms ?? 10_000;
     this.eligibleIds = new Set(playerIds);
     this.promptMessage = {
-      type: "prompt",
+      type: 'prompt',
       question: number,
-      stamp: randomBytes(16).toString("hex"),
+      stamp: randomBytes(16).toString('hex'),
       prompt: body.prompt,
       answer_window_ms: this.windowMs,
     };
@@ -66,10 +66,10 @@ export class Question {
    */
   recordAnswer(playerId, reactionUs, choice) {
     const bound = this.#answers.get(playerId);
-    if (bound) return bound.reactionUs === reactionUs ? bound.reason : "conflicting_retry";
-    if (!this.eligibleIds.has(playerId)) return "not_eligible";
-    if (!this.#awaitedIds.has(playerId)) return "already_passed";
-    if (this.isClosed) return "late";
+    if (bound) return bound.reactionUs === reactionUs ? bound.reason : 'conflicting_retry';
+    if (!this.eligibleIds.has(playerId)) return 'not_eligible';
+    if (!this.#awaitedIds.has(playerId)) return 'already_passed';
+    if (this.isClosed) return 'late';
     const reason = this.#findBindingRefusal(reactionUs);
     this.#answers.set(playerId, { playerId, reactionUs, choice, reason, rank: 0 });
     return reason;
@@ -84,10 +84,10 @@ export class Question {
   buildRulingMessage(playerId) {
     const answer = this.#answers.get(playerId);
     /** @type {object} */
-    let you = { status: "no_answer" };
-    if (answer?.reason) you = { status: "refused", reason: answer.reason };
-    else if (answer) you = { status: "ranked", rank: answer.rank, reaction_us: answer.reactionUs };
-    return { type: "ruling", ...this.#summary, top: this.#top, you };
+    let you = { status: 'no_answer' };
+    if (answer?.reason) you = { status: 'refused', reason: answer.reason };
+    else if (answer) you = { status: 'ranked', rank: answer.rank, reaction_us: answer.reactionUs };
+    return { type: 'ruling', ...this.#summary, top: this.#top, you };
   }
 
   /** @param {number} offset @param {number} limit @returns {object} */
@@ -111,9 +111,9 @@ export class Question {
   /** @param {number} reactionUs @returns {string | null} */
   #findBindingRefusal(reactionUs) {
     const roundTripUs = (performance.now() - this.#openedAtMs) * 1000;
-    if (reactionUs > roundTripUs * 1.001 + TOLERANCE_US) return "exceeds_round_trip";
-    if (reactionUs > this.windowMs * 1000) return "window_expired";
-    return reactionUs < (this.#body.min_reaction_ms ?? 100) * 1000 ? "false_start" : null;
+    if (reactionUs > roundTripUs * 1.001 + TOLERANCE_US) return 'exceeds_round_trip';
+    if (reactionUs > this.windowMs * 1000) return 'window_expired';
+    return reactionUs < (this.#body.min_reaction_ms ?? 100) * 1000 ? 'false_start' : null;
   }
 
   #closeQuestion() {

@@ -1,4 +1,4 @@
-import { Question } from "./question.mjs";
+import { Question } from './question.mjs';
 
 /** @typedef {{type: string, question: number, reaction_us: number, choice?: string}} PlayerMessage */
 
@@ -25,16 +25,16 @@ export class Room {
         this.seats.get(playerId)?.send(question.buildRulingMessage(playerId));
     });
     // A broadcast encodes the packet and its WebSocket frame once.
-    this.#io.to(this.id).emit("message", question.promptMessage);
+    this.#io.to(this.id).emit('message', question.promptMessage);
   }
 
   /** @param {string} playerId @param {import("socket.io").Socket} socket */
   seatPlayer(playerId, socket) {
     this.seats.set(playerId, socket);
     socket.join(this.id);
-    socket.on("message", (/** @type {PlayerMessage} */ message) => this.#handleMessage(playerId, socket, message));
-    socket.on("disconnect", (reason) => {
-      if (reason !== "client namespace disconnect" || this.seats.get(playerId) !== socket) return;
+    socket.on('message', (/** @type {PlayerMessage} */ message) => this.#handleMessage(playerId, socket, message));
+    socket.on('disconnect', (reason) => {
+      if (reason !== 'client namespace disconnect' || this.seats.get(playerId) !== socket) return;
       this.seats.delete(playerId);
       this.questions.at(-1)?.stopAwaitingPlayer(playerId);
     });
@@ -46,16 +46,16 @@ export class Room {
 
   /** @param {string} playerId @param {import("socket.io").Socket} socket @param {PlayerMessage} message */
   #handleMessage(playerId, socket, message) {
-    if (message?.type !== "answer" && message?.type !== "pass") return;
+    if (message?.type !== 'answer' && message?.type !== 'pass') return;
     const question = this.questions[message.question - 1];
-    if (message.type === "answer") {
+    if (message.type === 'answer') {
       const reason = question
         ? question.recordAnswer(playerId, message.reaction_us, message.choice ?? null)
-        : "invalid_stamp";
+        : 'invalid_stamp';
       socket.send(
         reason
-          ? { type: "refusal", question: message.question, reason, detail: "" }
-          : { type: "receipt", question: message.question, reaction_us: message.reaction_us },
+          ? { type: 'refusal', question: message.question, reason, detail: '' }
+          : { type: 'receipt', question: message.question, reaction_us: message.reaction_us },
       );
     }
     question?.stopAwaitingPlayer(playerId);

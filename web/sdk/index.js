@@ -1,0 +1,15 @@
+export { joinRoom, Player } from './player.js';
+
+/** @typedef {import('./player.js').PlayerOptions} PlayerOptions */
+/** @typedef {import('./player.js').PlayerEvents} PlayerEvents */
+/** @typedef {import('./connection-pool.js').ConnectionState} ConnectionState */
+/** @typedef {import('./messages.js').Welcome} Welcome */
+/** @typedef {import('./messages.js').Prompt} Prompt */
+/** @typedef {import('./messages.js').Answer} Answer */
+/** @typedef {import('./messages.js').Pass} Pass */
+/** @typedef {import('./messages.js').Cutoff} Cutoff */
+/** @typedef {import('./messages.js').Receipt} Receipt */
+/** @typedef {import('./messages.js').Refusal} Refusal */
+/** @typedef {import('./messages.js').RefusalReason} RefusalReason */
+/** @typedef {import('./messages.js').Ruling} Ruling */
+/** @typedef {import('./messages.js').ProtocolError} ProtocolError */

@@ -1,0 +1,44 @@
+/** @import { Answer } from './messages.js' */
+
+const RESEND_INTERVAL_MS = 1000;
+const MAX_PENDING_ANSWER_COUNT = 8;
+
+/** Resends each answer until the server replies to it, also after its question has closed. */
+export class Outbox {
+  /** @type {Answer[]} */
+  #answers = [];
+  #send;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #resendTimer;
+
+  /** @param {(answer: Answer) => void} send */
+  constructor(send) {
+    this.#send = send;
+  }
+
+  /**
+   * Drops the oldest answer when full. Its question has a ruling by then, because later questions were opened.
+   * @param {Answer} answer
+   */
+  add(answer) {
+    this.#answers = [...this.#answers, answer].slice(-MAX_PENDING_ANSWER_COUNT);
+    this.flush();
+  }
+
+  /** @param {number} question */
+  acknowledge(question) {
+    this.#answers = this.#answers.filter((answer) => answer.question !== question);
+  }
+
+  flush() {
+    clearTimeout(this.#resendTimer);
+    if (this.#answers.length === 0) return;
+    for (const answer of this.#answers) this.#send(answer);
+    this.#resendTimer = setTimeout(() => this.flush(), RESEND_INTERVAL_MS);
+  }
+
+  clear() {
+    this.#answers = [];
+    clearTimeout(this.#resendTimer);
+  }
+}

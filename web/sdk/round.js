@@ -1,0 +1,158 @@
+import { MAX_WALL_CLOCK_CORRECTION_MS, Stopwatch } from './stopwatch.js';
+/** @import { Answer, Pass, Prompt } from './messages.js' */
+
+/** A page that gets no animation frame within this time is treated as hidden. */
+const ANIMATION_FRAME_TIMEOUT_MS = 1000;
+
+/** An input event is dispatched after its `timeStamp`, so the pass waits this long for one from before the cutoff. */
+const INPUT_DISPATCH_GRACE_MS = 25;
+
+/**
+ * What a later session needs to continue a round.
+ * @typedef {object} RoundSnapshot
+ * @property {number} question
+ * @property {number} [originEpochMs] The `Date.now()` time of a reaction of 0.
+ * @property {Answer | Pass} [submission]
+ */
+
+/**
+ * @typedef {object} RoundListener
+ * @property {() => void} onDisplay
+ * @property {(submission: Answer | Pass) => void} onSubmit Called at most once.
+ */
+
+/** Times one question from its display to one answer or pass. */
+export class Round {
+  /** @type {Answer | Pass | undefined} */
+  submission;
+  #prompt;
+  #listener;
+  #previous;
+  #cutoffUs;
+  #isOpen;
+  #receivedAtMs = performance.now();
+  /** @type {{atMs: number, stopwatch: Stopwatch} | undefined} */
+  #display;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
+
+  /**
+   * @param {Prompt} prompt
+   * @param {RoundSnapshot | undefined} previous The last round that any session of this player saved.
+   * @param {RoundListener} listener
+   */
+  constructor(prompt, previous, listener) {
+    /** @readonly */
+    this.question = prompt.question;
+    this.#prompt = prompt;
+    this.#listener = listener;
+    this.#previous = previous?.question === prompt.question ? previous : undefined;
+    this.#cutoffUs = prompt.answer_window_ms * 1000;
+    this.#isOpen = prompt.eligible !== false;
+  }
+
+  /** Must be called after the prompt was written to the DOM, in the same task: the next frame then shows it. */
+  start() {
+    if (!this.#isOpen) return;
+    if (this.#previous?.submission) {
+      this.#submit(this.#previous.submission);
+    } else if (document.hidden) {
+      this.#startStopwatch(this.#receivedAtMs);
+    } else {
+      // A frame's timestamp is its vsync time, which can precede the task that received the prompt.
+      requestAnimationFrame((frameAtMs) => this.#startStopwatch(Math.max(frameAtMs, this.#receivedAtMs)));
+      this.#timer = setTimeout(() => this.#startStopwatch(this.#receivedAtMs), ANIMATION_FRAME_TIMEOUT_MS);
+    }
+  }
+
+  /**
+   * @param {number} inputAtMs
+   * @param {string | undefined} choice
+   * @returns {boolean} Whether an answer was submitted.
+   */
+  answer(inputAtMs, choice) {
+    if (!this.#isOpen || !this.#display || inputAtMs < this.#display.atMs) return false;
+    const reactionUs = Math.round(this.#display.stopwatch.getElapsedMs(inputAtMs) * 1000);
+    if (reactionUs > this.#cutoffUs) {
+      this.pass();
+      return false;
+    }
+    const { question, stamp } = this.#prompt;
+    this.#submit({ type: 'answer', question, stamp, reaction_us: reactionUs, choice });
+    return true;
+  }
+
+  /** @returns {boolean} Whether a pass was submitted. */
+  pass() {
+    if (!this.#isOpen) return false;
+    this.#submit({ type: 'pass', question: this.question });
+    return true;
+  }
+
+  /**
+   * @param {number} cutoffUs
+   * @returns {boolean} Whether `cutoffUs` is below the previous cutoff.
+   */
+  lowerCutoff(cutoffUs) {
+    if (cutoffUs >= this.#cutoffUs) return false;
+    this.#cutoffUs = cutoffUs;
+    this.#schedulePass();
+    return true;
+  }
+
+  close() {
+    this.#isOpen = false;
+    clearTimeout(this.#timer);
+  }
+
+  getRemainingMs() {
+    return this.#isOpen ? Math.max(0, this.#getTimeToCutoffMs()) : 0;
+  }
+
+  /** @returns {RoundSnapshot} */
+  createSnapshot() {
+    const originEpochMs = this.#display?.stopwatch.getOriginEpochMs();
+    return { question: this.question, originEpochMs, submission: this.submission };
+  }
+
+  /** @param {number} displayedAtMs */
+  #startStopwatch(displayedAtMs) {
+    if (!this.#isOpen || this.#display) return;
+    const stopwatch = new Stopwatch(displayedAtMs - this.#getInitialElapsedMs(displayedAtMs));
+    this.#display = { atMs: displayedAtMs, stopwatch };
+    this.#schedulePass();
+    this.#listener.onDisplay();
+  }
+
+  /**
+   * `elapsed_us` omits the repeated prompt's own delay, so a reload on a link that became slower would gain time. The
+   * earlier session's origin closes that gap.
+   * @param {number} displayedAtMs
+   */
+  #getInitialElapsedMs(displayedAtMs) {
+    const serverElapsedMs = (this.#prompt.elapsed_us ?? 0) / 1000;
+    if (this.#previous?.originEpochMs === undefined) return serverElapsedMs;
+    const localElapsedMs = new Stopwatch(displayedAtMs).getOriginEpochMs() - this.#previous.originEpochMs;
+    const isClockStep = localElapsedMs - serverElapsedMs > MAX_WALL_CLOCK_CORRECTION_MS;
+    return isClockStep ? serverElapsedMs : Math.max(serverElapsedMs, localElapsedMs);
+  }
+
+  #getTimeToCutoffMs() {
+    return (
+      this.#cutoffUs / 1000 - (this.#display?.stopwatch.getElapsedMs() ?? this.#getInitialElapsedMs(performance.now()))
+    );
+  }
+
+  #schedulePass() {
+    if (!this.#isOpen || !this.#display) return;
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.pass(), Math.max(0, this.#getTimeToCutoffMs() + INPUT_DISPATCH_GRACE_MS));
+  }
+
+  /** @param {Answer | Pass} submission */
+  #submit(submission) {
+    this.close();
+    this.submission = submission;
+    this.#listener.onSubmit(submission);
+  }
+}

@@ -1,0 +1,86 @@
+/** @import { Welcome } from './messages.js' */
+/** @import { RoundSnapshot } from './round.js' */
+
+const KEY_PREFIX = 'fairbuzz:seat:v1:';
+const RETENTION_MS = 24 * 60 * 60 * 1000;
+
+/** @typedef {{savedAtEpochMs: number, sessionId?: string, round?: RoundSnapshot}} SeatRecord */
+
+/**
+ * Shares a seat's newest session ID and current round between reloads and tabs, through `localStorage`. Only the
+ * newest session writes. Without storage, the server's `elapsed_us` and close code 4003 still apply.
+ */
+export class SeatStore {
+  #key;
+  #sessionId;
+
+  /**
+   * Records `sessionId` as the seat's newest session.
+   * @param {Welcome} welcome
+   * @param {string} sessionId
+   */
+  constructor(welcome, sessionId) {
+    this.#key = `${KEY_PREFIX}${welcome.room_id}:${welcome.player_id}`;
+    this.#sessionId = sessionId;
+    this.#writeRecord(sessionId, this.loadRound());
+    deleteExpiredRecords();
+  }
+
+  isReplaced() {
+    const newestSessionId = readRecord(this.#key)?.sessionId;
+    return newestSessionId !== undefined && newestSessionId !== this.#sessionId;
+  }
+
+  loadRound() {
+    return readRecord(this.#key)?.round;
+  }
+
+  /** @param {RoundSnapshot} round */
+  saveRound(round) {
+    if (!this.isReplaced()) this.#writeRecord(this.#sessionId, round);
+  }
+
+  /** Removes this session's ID, which is stale if its welcome arrived after that of the session that replaced it. */
+  releaseSession() {
+    if (!this.isReplaced()) this.#writeRecord(undefined, this.loadRound());
+  }
+
+  /**
+   * @param {string | undefined} sessionId
+   * @param {RoundSnapshot | undefined} round
+   */
+  #writeRecord(sessionId, round) {
+    /** @type {SeatRecord} */
+    const record = { savedAtEpochMs: Date.now(), sessionId, round };
+    accessStorage((storage) => storage.setItem(this.#key, JSON.stringify(record)));
+  }
+}
+
+/**
+ * @param {string} key
+ * @returns {SeatRecord | null | undefined}
+ */
+function readRecord(key) {
+  return accessStorage((storage) => JSON.parse(storage.getItem(key) ?? 'null'));
+}
+
+function deleteExpiredRecords() {
+  accessStorage((storage) => {
+    for (const key of Object.keys(storage).filter((name) => name.startsWith(KEY_PREFIX))) {
+      if (Date.now() - (readRecord(key)?.savedAtEpochMs ?? 0) > RETENTION_MS) storage.removeItem(key);
+    }
+  });
+}
+
+/**
+ * @template T
+ * @param {(storage: Storage) => T} operation
+ * @returns {T | undefined} `undefined` if storage is blocked or full.
+ */
+function accessStorage(operation) {
+  try {
+    return operation(localStorage);
+  } catch {
+    return undefined;
+  }
+}

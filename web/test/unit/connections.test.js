@@ -1,0 +1,182 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { joinRoom } from '../../sdk/index.js';
+import { ENDPOINTS, FakeBrowser } from './fake-browser.js';
+
+test('rejects an empty token and endpoints that are not WebSocket URLs', () => {
+  assert.throws(() => joinRoom({ token: '', endpoints: ENDPOINTS }), /token/);
+  assert.throws(() => joinRoom({ token: 'token', endpoints: [] }), /endpoints/);
+  assert.throws(() => joinRoom({ token: 'token', endpoints: ['n1.test:7400'] }), /n1.test:7400/);
+});
+
+test('answers pings at once and ignores unknown message types', (context) => {
+  const { player, socket } = new FakeBrowser(context).joinPlayer();
+  socket.deliver({ type: 'future' });
+  socket.deliver({ type: 'ping', id: 7, next_ms: 1000 });
+  assert.deepEqual(socket.sentMessages.at(-1), { type: 'pong', id: 7 });
+  assert.equal(player.state, 'connected');
+});
+
+for (const code of [1001, 1006, 4002, 4004]) {
+  test(`joins the next endpoint at once in the same session after close code ${code}`, (context) => {
+    const browser = new FakeBrowser(context);
+    const { player, socket, events } = browser.joinPlayer();
+    player.setToken('renewed');
+    socket.closeFromServer(code);
+    const nextSocket = browser.getLastSocket().acceptJoin();
+    assert.equal(nextSocket.url, ENDPOINTS[1]);
+    assert.deepEqual(nextSocket.getSent('join'), [{ ...socket.getSent('join')[0], token: 'renewed' }]);
+    assert.deepEqual(events.state, ['connected', 'reconnecting', 'connected']);
+    assert.equal(events.welcome.length, 1);
+  });
+}
+
+for (const { code, expectedState } of [
+  { code: 4001, expectedState: 'unauthorized' },
+  { code: 4003, expectedState: 'replaced' },
+]) {
+  test(`stops in state ${expectedState} after close code ${code}`, (context) => {
+    const browser = new FakeBrowser(context);
+    const { player, socket } = browser.startRound();
+    socket.closeFromServer(code);
+    browser.advanceTime(3000);
+    assert.equal(player.state, expectedState);
+    assert.equal(player.answer(browser.createInputEvent()), false);
+    assert.equal(browser.sockets.length, 1);
+  });
+}
+
+for (const { random, isWelcomed, expectedDelaysMs } of [
+  { random: 0, isWelcomed: false, expectedDelaysMs: [0, 50, 100, 200, 400, 500, 500] },
+  { random: 1, isWelcomed: false, expectedDelaysMs: [0, 100, 200, 400, 800, 1000, 1000] },
+  { random: 1, isWelcomed: true, expectedDelaysMs: [0, 100, 200, 400, 800, 1000, 1000] },
+]) {
+  test(`backs off with Math.random()=${random} and isWelcomed=${isWelcomed}`, (context) => {
+    const browser = new FakeBrowser(context);
+    context.mock.method(Math, 'random', () => random);
+    browser.joinPlayer();
+    const delaysMs = expectedDelaysMs.map(() => {
+      const socket = browser.getLastSocket();
+      const closedAtMs = browser.monotonicMs;
+      if (isWelcomed) socket.acceptJoin();
+      socket.closeFromServer();
+      while (browser.getLastSocket() === socket && browser.monotonicMs < closedAtMs + 2000) browser.advanceTime(1);
+      return browser.monotonicMs - closedAtMs;
+    });
+    assert.deepEqual(delaysMs, expectedDelaysMs);
+  });
+}
+
+test('hedges when a promised frame is 1 s overdue, and keeps the first connection', (context) => {
+  const browser = new FakeBrowser(context);
+  const { socket } = browser.joinPlayer({ nextMs: 2000 });
+  browser.advanceTime(500);
+  socket.deliverRuling();
+  browser.advanceTime(2999);
+  assert.equal(browser.sockets.length, 1);
+  browser.advanceTime(1);
+  assert.equal(browser.getLastSocket().url, ENDPOINTS[1]);
+  assert.equal(socket.clientCloseCode, undefined);
+});
+
+test('hedges 1.5 s after an answer without a reply, and resends the same answer until the receipt', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket } = browser.startRound();
+  browser.advanceTime(200);
+  player.answer(browser.createInputEvent());
+  browser.advanceTime(1500);
+  assert.equal(browser.sockets.length, 2);
+  const hedgeSocket = browser.getLastSocket().acceptJoin();
+  browser.advanceTime(1000);
+  hedgeSocket.deliver({ type: 'receipt', question: 1, reaction_us: 200_000 });
+  browser.advanceTime(3000);
+  const [answer] = socket.getSent('answer');
+  assert.deepEqual(hedgeSocket.getSent('answer'), [answer, answer]);
+});
+
+test('holds at most 3 connections and replaces silent ones without giving up the seat', (context) => {
+  const browser = new FakeBrowser(context);
+  browser.joinPlayer({ nextMs: 500 });
+  for (let step = 0; step < 200; step++) {
+    browser.advanceTime(100);
+    assert.ok(browser.sockets.filter((socket) => socket.clientCloseCode === undefined).length <= 3);
+  }
+  assert.ok(browser.sockets.length > 3);
+  assert.ok(browser.sockets.every((socket) => socket.clientCloseCode !== 1000));
+});
+
+test('reads queued frames before it times out a connection after the page was frozen', (context) => {
+  const browser = new FakeBrowser(context);
+  const { socket, events } = browser.joinPlayer({ nextMs: 2000 });
+  browser.monotonicMs += 20_000;
+  browser.advanceTime(100);
+  socket.deliver({ type: 'ping', id: 2, next_ms: 2000 });
+  browser.advanceTime(1000);
+  assert.equal(browser.sockets.length, 1);
+  assert.deepEqual(events.state, ['connected']);
+});
+
+test('uses announced endpoints unless discoverEndpoints is false', (context) => {
+  const browser = new FakeBrowser(context);
+  const endpoints = ['wss://proxy.test/v1/play'];
+  browser.joinPlayer({ endpoints }).socket.closeFromServer();
+  assert.equal(browser.getLastSocket().url, ENDPOINTS[0]);
+  browser.joinPlayer({ endpoints, discoverEndpoints: false }).socket.closeFromServer();
+  assert.equal(browser.sockets.length, 4);
+  assert.equal(browser.getLastSocket().url, endpoints[0]);
+});
+
+test('delivers an answer given while disconnected, also if the question has closed', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket, events } = browser.startRound();
+  socket.closeFromServer();
+  browser.advanceTime(300);
+  player.answer(browser.createInputEvent());
+  const nextSocket = browser.getLastSocket().acceptJoin();
+  nextSocket.deliverRuling();
+  nextSocket.deliver({ type: 'refusal', question: 1, reason: 'late', detail: '' });
+  browser.advanceTime(3000);
+  assert.deepEqual(
+    nextSocket.getSent('answer').map((answer) => answer.reaction_us),
+    [300_000],
+  );
+  assert.equal(events.refusal[0].reason, 'late');
+});
+
+test('resends a pass when the prompt is repeated', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket } = browser.startRound();
+  player.pass();
+  socket.closeFromServer();
+  const nextSocket = browser.getLastSocket().acceptJoin();
+  nextSocket.deliverPrompt();
+  assert.deepEqual(nextSocket.getSent('pass'), [{ type: 'pass', question: 1 }]);
+});
+
+test('stops resending after an error', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket, events } = browser.startRound();
+  player.answer(browser.createInputEvent());
+  socket.deliver({ type: 'error', code: 'malformed', detail: '' });
+  browser.advanceTime(3000);
+  assert.equal(socket.getSent('answer').length, 1);
+  assert.equal(events.error.length, 1);
+});
+
+test('emits one receipt and one ruling for 100 copies, and ignores a prompt after its ruling', (context) => {
+  const { socket, events } = new FakeBrowser(context).joinPlayer();
+  for (let copyIndex = 0; copyIndex < 100; copyIndex++) {
+    socket.deliver({ type: 'receipt', question: 1, reaction_us: 200_000 });
+    socket.deliverRuling();
+    socket.deliverPrompt();
+  }
+  assert.deepEqual([events.receipt.length, events.ruling.length, events.prompt.length], [1, 1, 0]);
+});
+
+test('leave closes with code 1000 and does not reconnect', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket } = browser.joinPlayer({ nextMs: 500 });
+  player.leave();
+  browser.advanceTime(3000);
+  assert.deepEqual([socket.clientCloseCode, player.state, browser.sockets.length], [1000, 'left', 1]);
+});

@@ -1,0 +1,82 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { FakeBrowser } from './fake-browser.js';
+
+for (const { condition, elapsedUs, stepMs, expectedUs } of [
+  { condition: 'elapsed_us exceeds the local time', elapsedUs: 2_100_000, stepMs: 0, expectedUs: 2_250_000 },
+  { condition: 'the local time exceeds elapsed_us', elapsedUs: 1_200_000, stepMs: 0, expectedUs: 2_150_000 },
+  { condition: 'the wall clock stepped by +1 h', elapsedUs: 2_000_000, stepMs: 3_600_000, expectedUs: 2_150_000 },
+  { condition: 'the wall clock stepped by -1 h', elapsedUs: 2_000_000, stepMs: -3_600_000, expectedUs: 2_150_000 },
+]) {
+  test(`a reload after 2 s gains no time if ${condition}`, (context) => {
+    const browser = new FakeBrowser(context);
+    const firstSession = browser.startRound();
+    browser.advanceTime(2000);
+    browser.wallClockOffsetMs += stepMs;
+    const { player, socket, events } = browser.startRound({ elapsed_us: elapsedUs });
+    browser.advanceTime(150);
+    player.answer(browser.createInputEvent());
+    assert.equal(events.answer[0].reaction_us, expectedUs);
+    assert.notEqual(socket.getSent('join')[0].session_id, firstSession.socket.getSent('join')[0].session_id);
+  });
+}
+
+test('a new session resends the saved answer and accepts no other until the next question', (context) => {
+  const browser = new FakeBrowser(context);
+  const firstSession = browser.startRound();
+  browser.advanceTime(300);
+  firstSession.player.answer(browser.createInputEvent(), 'a');
+
+  const { player, socket } = browser.startRound({ stamp: 'second', elapsed_us: 300_000 });
+
+  assert.equal(player.answer(browser.createInputEvent(), 'b'), false);
+  assert.deepEqual(socket.getSent('answer'), firstSession.socket.getSent('answer'));
+  socket.deliverPrompt({ question: 2 });
+  browser.renderFrame();
+  assert.equal(player.getRemainingMs(), 10_000);
+});
+
+test('a receipt for an answer from another device closes the round', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket } = browser.startRound({ elapsed_us: 900_000, answer_window_ms: 2000 });
+  socket.deliver({ type: 'receipt', question: 1, reaction_us: 300_000 });
+  assert.equal(player.answer(browser.createInputEvent()), false);
+  browser.advanceTime(3000);
+  assert.deepEqual(socket.getSent('pass'), []);
+});
+
+test('an old tab that missed close code 4003 does not take the seat back', (context) => {
+  const browser = new FakeBrowser(context);
+  const oldTab = browser.joinPlayer();
+  const newTab = browser.joinPlayer();
+  oldTab.socket.closeFromServer();
+  assert.equal(oldTab.player.state, 'replaced');
+  assert.equal(browser.sockets.length, 2);
+  newTab.socket.closeFromServer();
+  assert.equal(newTab.player.state, 'reconnecting');
+});
+
+test('the server decides which session is newest if the welcomes arrive out of order', (context) => {
+  const browser = new FakeBrowser(context);
+  const newTab = browser.joinPlayer();
+  browser.joinPlayer().socket.closeFromServer(4003);
+  newTab.socket.closeFromServer();
+  assert.equal(newTab.player.state, 'reconnecting');
+});
+
+test('adds elapsed_us when localStorage is unavailable', (context) => {
+  const browser = new FakeBrowser(context);
+  Reflect.deleteProperty(globalThis, 'localStorage');
+  const { player, events } = browser.startRound({ elapsed_us: 700_000 });
+  browser.advanceTime(200);
+  player.answer(browser.createInputEvent());
+  assert.equal(events.answer[0].reaction_us, 900_000);
+});
+
+test('deletes only its own expired storage records', (context) => {
+  const browser = new FakeBrowser(context);
+  browser.storage.setItem('application', 'value');
+  browser.storage.setItem('fairbuzz:seat:v1:old:ada', JSON.stringify({ savedAtEpochMs: Date.now() - 25 * 3_600_000 }));
+  browser.joinPlayer();
+  assert.deepEqual(Object.keys(browser.storage), ['application', 'fairbuzz:seat:v1:room:ada']);
+});
