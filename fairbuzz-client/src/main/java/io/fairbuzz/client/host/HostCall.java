@@ -1,0 +1,22 @@
+package io.fairbuzz.client.host;
+
+import io.netty.handler.codec.http.HttpMethod;
+
+/**
+ * One logical request, which may take several attempts.
+ *
+ * @param target the encoded path and query
+ * @param waitMs how long the server may hold the request as a long poll
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared as a record.
+record HostCall(HttpMethod method, String target, byte[] body, int waitMs) {
+    /** Writes share pipelined connections. A read can be slow or large, so it has a connection to itself. */
+    boolean isPipelined() {
+        return !method.equals(HttpMethod.GET);
+    }
+
+    /** Opening a question is urgent and idempotent, so a second attempt may overlap a slow first one. */
+    boolean isHedged() {
+        return method.equals(HttpMethod.PUT);
+    }
+}

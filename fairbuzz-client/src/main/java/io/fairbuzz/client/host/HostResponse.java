@@ -1,0 +1,24 @@
+package io.fairbuzz.client.host;
+
+import io.fairbuzz.protocol.host.HostJson;
+
+/** An HTTP response with its exact body. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared as a record.
+public record HostResponse(int status, byte[] body) {
+    /** 502 and 504 come from a proxy in front of a node that is down. */
+    public boolean isRetryable() {
+        return status == 429 || status == 502 || status == 503 || status == 504;
+    }
+
+    /** Returns this response if its status is 2xx, and throws {@link HostApiException} otherwise. */
+    public HostResponse requireSuccess() {
+        if (status / 100 != 2) {
+            throw new HostApiException(this);
+        }
+        return this;
+    }
+
+    public <T> T decodeBody(Class<T> type) {
+        return HostJson.decode(requireSuccess().body(), type);
+    }
+}

@@ -1,0 +1,81 @@
+package io.fairbuzz.client.host;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The connections to one node. Confined to the client's event loop. */
+final class NodePool {
+    private static final int MAX_CONNECTION_COUNT = 1_024;
+    private static final long FAILURE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final List<NodeConnection> connections = new ArrayList<>();
+    private final EventLoop eventLoop;
+    private final URI url;
+    private final String pathPrefix;
+    private final HostClientOptions options;
+    private final @Nullable SslContext tlsContext;
+    private long penaltyEndNanos = System.nanoTime();
+
+    NodePool(EventLoop eventLoop, URI url, HostClientOptions options, @Nullable SslContext tlsContext) {
+        this.eventLoop = eventLoop;
+        this.url = url;
+        this.pathPrefix = url.getRawPath().replaceFirst("/$", "");
+        this.options = options;
+        this.tlsContext = tlsContext;
+    }
+
+    boolean hasRecentFailure() {
+        return System.nanoTime() - penaltyEndNanos < 0;
+    }
+
+    void recordFailure() {
+        penaltyEndNanos = System.nanoTime() + FAILURE_PENALTY_NANOS;
+    }
+
+    CompletableFuture<HostResponse> sendCall(HostCall call) {
+        NodeConnection connection = acquireConnection(call.isPipelined());
+        if (connection == null) {
+            return CompletableFuture.failedFuture(
+                    new IOException("all " + MAX_CONNECTION_COUNT + " connections to " + url + " are busy"));
+        }
+        FullHttpRequest request = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1, call.method(), pathPrefix + call.target(), Unpooled.wrappedBuffer(call.body()));
+        request.headers()
+                .set(HttpHeaderNames.HOST, url.getRawAuthority())
+                .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + options.apiKey())
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, call.body().length);
+        return connection.sendRequest(
+                request, call.isPipelined(), options.attemptTimeout().toMillis() + call.waitMs());
+    }
+
+    private @Nullable NodeConnection acquireConnection(boolean isPipelined) {
+        for (NodeConnection connection : connections) {
+            if (connection.canSend(isPipelined)) {
+                return connection;
+            }
+        }
+        if (connections.size() >= MAX_CONNECTION_COUNT) {
+            return null;
+        }
+        int defaultPort = tlsContext == null ? 80 : 443;
+        NodeConnection connection = new NodeConnection(
+                eventLoop, url.getHost(), url.getPort() < 0 ? defaultPort : url.getPort(), tlsContext);
+        connections.add(connection);
+        connection.getCloseFuture().addListener(_ -> connections.remove(connection));
+        return connection;
+    }
+}

@@ -1,0 +1,152 @@
+package io.fairbuzz.client.host;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Sends calls to the nodes in rotation and retries them on other nodes. One event loop owns all mutable state. */
+final class RetryingTransport implements AutoCloseable {
+    private static final long HEDGE_DELAY_MS = 1_000;
+    private static final long BACKOFF_STEP_MS = 50;
+    private static final long MAX_BACKOFF_MS = 500;
+
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("host-client", true), NioIoHandler.newFactory());
+    private final EventLoop eventLoop = group.next();
+    private final List<NodePool> pools = new ArrayList<>();
+    private final Set<CompletableFuture<HostResponse>> unfinishedResults = ConcurrentHashMap.newKeySet();
+    private final Duration retryTimeout;
+    private int rotationIndex;
+
+    RetryingTransport(HostClientOptions options) {
+        retryTimeout = options.retryTimeout();
+        SslContext tlsContext = options.nodeUrls().stream().anyMatch(RetryingTransport::isHttps)
+                ? createTlsContext(options.trustedCertificatesFile())
+                : null;
+        for (URI url : options.nodeUrls()) {
+            pools.add(new NodePool(eventLoop, url, options, isHttps(url) ? tlsContext : null));
+        }
+    }
+
+    CompletableFuture<HostResponse> sendOnce(int nodeIndex, HostCall call) {
+        NodePool pool = pools.get(nodeIndex);
+        return CompletableFuture.completedFuture(call).thenComposeAsync(pool::sendCall, eventLoop);
+    }
+
+    /** Completes with the first response that is not retryable, or with the last outcome at the retry timeout. */
+    @SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
+    CompletableFuture<HostResponse> sendWithRetry(HostCall call) {
+        RetryLoop retryLoop = new RetryLoop(call);
+        unfinishedResults.add(retryLoop.result);
+        retryLoop.result.whenComplete((_, _) -> unfinishedResults.remove(retryLoop.result));
+        eventLoop.execute(() -> {
+            rotationIndex = selectNodeAfter(rotationIndex);
+            retryLoop.startAttempt(1, rotationIndex);
+        });
+        return retryLoop.result;
+    }
+
+    @Override
+    public void close() {
+        unfinishedResults.forEach(result -> result.completeExceptionally(new IOException("the client is closed")));
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    /** Prefers nodes without a recent failure. Returns {@code nodeIndex} itself only if it is the only node. */
+    private int selectNodeAfter(int nodeIndex) {
+        for (int step = 1; step < pools.size(); step++) {
+            int candidateIndex = (nodeIndex + step) % pools.size();
+            if (!pools.get(candidateIndex).hasRecentFailure()) {
+                return candidateIndex;
+            }
+        }
+        return (nodeIndex + 1) % pools.size();
+    }
+
+    private static boolean isHttps(URI url) {
+        return url.getScheme().equals("https");
+    }
+
+    private static SslContext createTlsContext(@Nullable Path trustedCertificatesFile) {
+        SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+        if (trustedCertificatesFile != null) {
+            builder.trustManager(trustedCertificatesFile.toFile());
+        }
+        try {
+            return builder.build();
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private final class RetryLoop {
+        private final CompletableFuture<HostResponse> result = new CompletableFuture<>();
+        private final long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        private final HostCall call;
+        private int attemptCount;
+
+        RetryLoop(HostCall call) {
+            this.call = call;
+        }
+
+        /** Both the failure and the hedge timer of an attempt schedule its successor; the earlier one starts it. */
+        void startAttempt(int attempt, int nodeIndex) {
+            if (result.isDone() || attempt <= attemptCount) {
+                return;
+            }
+            attemptCount = attempt;
+            CompletableFuture.completedFuture(call)
+                    .thenCompose(pools.get(nodeIndex)::sendCall)
+                    .whenComplete((response, failure) -> {
+                        if (failure != null) {
+                            pools.get(nodeIndex).recordFailure();
+                        }
+                        if (failure == null && (!response.isRetryable() || isExpired())) {
+                            result.complete(response);
+                        } else if (failure != null && isExpired()) {
+                            result.completeExceptionally(failure);
+                        } else {
+                            long maxDelayMs = Math.min(MAX_BACKOFF_MS, BACKOFF_STEP_MS * (attempt - 1));
+                            scheduleSuccessor(
+                                    attempt,
+                                    nodeIndex,
+                                    ThreadLocalRandom.current().nextLong(maxDelayMs + 1));
+                        }
+                    });
+            if (call.isHedged() && !isExpired()) {
+                scheduleSuccessor(attempt, nodeIndex, HEDGE_DELAY_MS * attempt);
+            }
+        }
+
+        private void scheduleSuccessor(int attempt, int nodeIndex, long delayMs) {
+            if (!result.isDone()) {
+                Future<?> timer = eventLoop.schedule(
+                        () -> startAttempt(attempt + 1, selectNodeAfter(nodeIndex)), delayMs, TimeUnit.MILLISECONDS);
+                result.whenComplete((_, _) -> timer.cancel(false));
+            }
+        }
+
+        private boolean isExpired() {
+            return System.nanoTime() - deadlineNanos >= 0;
+        }
+    }
+}

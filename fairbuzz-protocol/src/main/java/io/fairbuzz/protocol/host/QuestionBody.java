@@ -1,0 +1,57 @@
+package io.fairbuzz.protocol.host;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The body of {@code PUT /v1/rooms/{room_id}/questions/{question}}. A null field disables its rule. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record QuestionBody(
+        JsonNode prompt,
+        int answerWindowMs,
+        int minReactionMs,
+        @Nullable List<String> correctChoices,
+        @Nullable CloseAfter closeAfter,
+        @Nullable List<String> excludedPlayers) {
+
+    /** Buzzer mode: the cutoff falls to the {@code answerCount}-th fastest correct reaction plus {@code trailingMs}. */
+    public record CloseAfter(int answerCount, int trailingMs) {}
+
+    /** Returns a question with default settings. {@code prompt} is any value that Jackson can serialize. */
+    public static QuestionBody of(Object prompt) {
+        return new QuestionBody(
+                HostJson.MAPPER.valueToTree(prompt),
+                HostLimits.DEFAULT_ANSWER_WINDOW_MS,
+                HostLimits.DEFAULT_MIN_REACTION_MS,
+                null,
+                null,
+                null);
+    }
+
+    public QuestionBody withAnswerWindowMs(int windowMs) {
+        return new QuestionBody(prompt, windowMs, minReactionMs, correctChoices, closeAfter, excludedPlayers);
+    }
+
+    public QuestionBody withMinReactionMs(int reactionMs) {
+        return new QuestionBody(prompt, answerWindowMs, reactionMs, correctChoices, closeAfter, excludedPlayers);
+    }
+
+    public QuestionBody withCorrectChoices(List<String> choices) {
+        return new QuestionBody(prompt, answerWindowMs, minReactionMs, choices, closeAfter, excludedPlayers);
+    }
+
+    public QuestionBody withCloseAfter(int answerCount, int trailingMs) {
+        return new QuestionBody(
+                prompt,
+                answerWindowMs,
+                minReactionMs,
+                correctChoices,
+                new CloseAfter(answerCount, trailingMs),
+                excludedPlayers);
+    }
+
+    public QuestionBody withExcludedPlayers(List<String> playerIds) {
+        return new QuestionBody(prompt, answerWindowMs, minReactionMs, correctChoices, closeAfter, playerIds);
+    }
+}

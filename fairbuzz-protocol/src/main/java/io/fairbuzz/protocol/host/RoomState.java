@@ -1,0 +1,11 @@
+package io.fairbuzz.protocol.host;
+
+import java.util.List;
+
+/**
+ * The response of {@code GET /v1/rooms/{room_id}}.
+ *
+ * @param replicas node IDs, including {@code primary}
+ * @param lastQuestion 0 before the first question
+ */
+public record RoomState(String roomId, String primary, List<String> replicas, int playerCount, int lastQuestion) {}

@@ -1,0 +1,105 @@
+package io.fairbuzz.server.auth;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.fairbuzz.protocol.host.HostJson;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's client-facing secrets, stored as one JSON file that is equal on every node. Every key of a list is
+ * accepted, so old and new keys can overlap during a rotation.
+ *
+ * @param tokenKeys HS256 keys of player tokens, used as UTF-8 bytes; the first one signs
+ * @param stampKey the MAC key of prompt stamps; read only when a node starts
+ */
+public record KeyFile(
+        int version, List<String> apiKeys, List<String> readOnlyApiKeys, List<String> tokenKeys, String stampKey) {
+    private static final int FORMAT_VERSION = 1;
+    private static final Pattern KEY_PATTERN = Pattern.compile("[!-~]{32,512}");
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    public KeyFile {
+        if (version != FORMAT_VERSION) {
+            throw new IllegalArgumentException("version=" + version + " is not supported; expected " + FORMAT_VERSION);
+        }
+        apiKeys = validateKeys("api_keys", apiKeys, 1);
+        readOnlyApiKeys = validateKeys("read_only_api_keys", readOnlyApiKeys, 0);
+        tokenKeys = validateKeys("token_keys", tokenKeys, 1);
+        validateKey("stamp_key", stampKey);
+    }
+
+    public static KeyFile generate() {
+        return new KeyFile(
+                FORMAT_VERSION, List.of(generateKey()), List.of(generateKey()), List.of(generateKey()), generateKey());
+    }
+
+    /** Reads {@code file}. An error message never quotes the file's values. */
+    public static KeyFile read(Path file) throws IOException {
+        try {
+            KeyFile keys = HostJson.MAPPER
+                    .readerFor(KeyFile.class)
+                    .with(
+                            DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+                            DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readValue(file.toFile());
+            if (keys == null) {
+                throw new IOException("client.keys_file=" + file + " is not a JSON object");
+            }
+            return keys;
+        } catch (JsonProcessingException e) {
+            // Jackson's own message can quote a secret, so it is neither copied nor chained.
+            String reason = e.getCause() instanceof IllegalArgumentException cause
+                    ? cause.getMessage()
+                    : "invalid JSON or unknown field at " + e.getLocation().offsetDescription();
+            throw new IOException("client.keys_file=" + file + ": " + reason);
+        }
+    }
+
+    /** Replaces {@code file} atomically, with mode 0600. */
+    public void write(Path file) throws IOException {
+        Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), "keys", ".tmp");
+        Files.writeString(
+                temporaryFile,
+                HostJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n",
+                StandardOpenOption.SYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Omits the secrets. */
+    @Override
+    public String toString() {
+        return "KeyFile[version=" + version + "]";
+    }
+
+    private static String generateKey() {
+        byte[] bytes = new byte[32];
+        RANDOM.nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    private static List<String> validateKeys(String field, @Nullable List<String> keys, int minCount) {
+        List<String> presentKeys = keys == null ? List.of() : keys;
+        if (presentKeys.size() < minCount) {
+            throw new IllegalArgumentException(field + " must list at least " + minCount + " key");
+        }
+        for (int index = 0; index < presentKeys.size(); index++) {
+            validateKey(field + "[" + index + "]", presentKeys.get(index));
+        }
+        return List.copyOf(presentKeys);
+    }
+
+    private static void validateKey(String field, @Nullable String key) {
+        if (key == null || !KEY_PATTERN.matcher(key).matches()) {
+            throw new IllegalArgumentException(field + " must be 32 to 512 printable ASCII characters without spaces");
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.fairbuzz.server.auth;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A value loaded from small files, and again when their content changes. A failed reload keeps the previous value. */
+final class ReloadingValue<T> implements Supplier<T> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingValue.class);
+
+    @FunctionalInterface
+    interface Loader<T> {
+        T loadValue() throws IOException;
+    }
+
+    private final List<Path> files;
+    private final Loader<T> loader;
+    private List<ByteBuffer> loadedContents;
+    private volatile T value;
+    private volatile @Nullable String lastFailure;
+
+    ReloadingValue(List<Path> files, Loader<T> loader) throws IOException {
+        this.files = files;
+        this.loader = loader;
+        // Contents are read before the value, so that a change between the two reads causes another reload.
+        this.loadedContents = readContents(files);
+        this.value = loader.loadValue();
+    }
+
+    @Override
+    public T get() {
+        return value;
+    }
+
+    boolean hasReloadFailure() {
+        return lastFailure != null;
+    }
+
+    synchronized void reloadIfChanged() {
+        try {
+            List<ByteBuffer> contents = readContents(files);
+            if (!contents.equals(loadedContents)) {
+                value = loader.loadValue();
+                loadedContents = contents;
+                LOGGER.info("Reloaded {}", files);
+            }
+            lastFailure = null;
+        } catch (IOException | RuntimeException e) {
+            if (!e.toString().equals(lastFailure)) {
+                LOGGER.error("Failed to reload {}; the previous content stays in use: {}", files, e.toString());
+            }
+            lastFailure = e.toString();
+        }
+    }
+
+    private static List<ByteBuffer> readContents(List<Path> files) throws IOException {
+        List<ByteBuffer> contents = new ArrayList<>();
+        for (Path file : files) {
+            // Unlike Files.readAllBytes, this names the cause beside the path in its exception message.
+            try (InputStream input = new FileInputStream(file.toFile())) {
+                contents.add(ByteBuffer.wrap(input.readAllBytes()));
+            }
+        }
+        return contents;
+    }
+}
