@@ -1,5 +1,6 @@
 package io.fairbuzz.core.host;
 
+import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * The result of a {@link HostRequest}.
  */
 public sealed interface HostReply extends Encodable {
+    /** Returns whether a long poll goes on after this reply. */
+    default boolean isWaitingForRuling() {
+        return this instanceof Pending
+                || (this instanceof FeedPage page && page.rulings().isEmpty());
+    }
+
     enum Reason {
         ROOM_NOT_FOUND,
         QUESTION_NOT_FOUND,
@@ -123,6 +130,14 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
+    /** One page of an export, in key order. An empty page is the last. */
+    record Values(List<StoredValue> values) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(9).writeList(values);
+        }
+    }
+
     static HostReply read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Created(reader.readBoolean());
@@ -146,6 +161,7 @@ public sealed interface HostReply extends Encodable {
                         reader.readOptional(CloseEvidence::read));
             case 7 -> new FeedPage(reader.readList(RulingSummary::read), reader.readLong());
             case 8 -> new Failure(reader.readEnum(Reason.values()));
+            case 9 -> new Values(reader.readList(StoredValue::read));
             default -> throw reader.createTagError(HostReply.class);
         };
     }

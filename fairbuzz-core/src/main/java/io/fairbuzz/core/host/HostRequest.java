@@ -1,10 +1,12 @@
 package io.fairbuzz.core.host;
 
+import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
+import java.util.List;
 
 /**
  * A validated host API call to one shard. Each may also be answered with {@link HostReply.Failure}.
@@ -13,6 +15,16 @@ public sealed interface HostRequest extends Encodable {
     /** Returns how long a long poll may wait for a ruling. */
     default int waitMillis() {
         return 0;
+    }
+
+    /** Returns this request with another wait, if it is a long poll. */
+    default HostRequest withWaitMillis(int millis) {
+        return switch (this) {
+            case GetRuling ruling ->
+                new GetRuling(ruling.roomId(), ruling.question(), ruling.offset(), ruling.limit(), millis);
+            case GetFeed feed -> new GetFeed(feed.after(), feed.limit(), millis);
+            default -> this;
+        };
     }
 
     /**
@@ -90,6 +102,22 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
+    /** Reads the stored values after the hex key {@code afterKey}, for a backup. Answered with {@link HostReply.Values}. */
+    record ExportValues(String afterKey) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(8).writeHex(afterKey);
+        }
+    }
+
+    /** Restores exported values into a read-only shard. Idempotent. Answered with {@link HostReply.Created}. */
+    record ImportValues(List<StoredValue> values) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(9).writeList(values);
+        }
+    }
+
     static HostRequest read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
@@ -101,6 +129,8 @@ public sealed interface HostRequest extends Encodable {
                         reader.readString(), reader.readInt(), reader.readInt(), reader.readInt(), reader.readInt());
             case 6 -> new GetAnswer(reader.readString(), reader.readInt(), reader.readString());
             case 7 -> new GetFeed(reader.readLong(), reader.readInt(), reader.readInt());
+            case 8 -> new ExportValues(reader.readHex());
+            case 9 -> new ImportValues(reader.readList(StoredValue::read));
             default -> throw reader.createTagError(HostRequest.class);
         };
     }

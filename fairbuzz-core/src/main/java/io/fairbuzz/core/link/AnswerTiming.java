@@ -3,11 +3,13 @@ package io.fairbuzz.core.link;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.Durations;
 
 /**
  * A gateway's measurements of one answer.
  *
- * @param maxRoundTripMicros {@link io.fairbuzz.core.model.Durations#UNKNOWN} unless this connection got the player's first prompt
+ * @param maxRoundTripMicros {@link Durations#UNKNOWN} unless this connection got the player's first prompt
  * @param unexplainedMicros the delay beyond what the connection's other round trips explain
  */
 public record AnswerTiming(
@@ -18,6 +20,19 @@ public record AnswerTiming(
         long unexplainedMicros,
         boolean reconnected)
         implements Encodable {
+    /** Adds the primary's observations. The question's age at arrival bounds a round trip that no gateway measured. */
+    public AnswerEvidence toEvidence(long maxAgeMicros, long minAgeMicros, boolean failover, boolean unexplainedDelay) {
+        return new AnswerEvidence(
+                maxRoundTripMicros == Durations.UNKNOWN ? maxAgeMicros : maxRoundTripMicros,
+                minRoundTripMicros,
+                minAgeMicros,
+                Durations.toMillis(allowanceMicros),
+                Durations.toMillis(pauseMicros),
+                reconnected,
+                failover,
+                unexplainedDelay);
+    }
+
     public static AnswerTiming read(BinaryReader reader) {
         return new AnswerTiming(
                 reader.readLong(),

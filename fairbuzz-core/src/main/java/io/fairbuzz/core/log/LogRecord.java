@@ -1,5 +1,6 @@
 package io.fairbuzz.core.log;
 
+import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
@@ -7,12 +8,12 @@ import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
+import java.util.List;
 
 /**
  * One decision in a shard's log. Tags and field order are part of the stored format.
  */
 public sealed interface LogRecord extends Encodable {
-    String roomId();
 
     record CreateRoom(String roomId, RoomSettings settings) implements LogRecord {
         @Override
@@ -22,7 +23,7 @@ public sealed interface LogRecord extends Encodable {
     }
 
     /**
-     * Creates the seat, or gives it to a new session, and clears its away mark.
+     * Creates the seat, or gives it to a new session.
      */
     record SeatPlayer(String roomId, String playerId, long sessionHash) implements LogRecord {
         @Override
@@ -31,10 +32,17 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
-    record MarkAway(String roomId, String playerId, boolean away) implements LogRecord {
+    /**
+     * {@code hedged} is true while the player has several connections.
+     */
+    record MarkPresence(String roomId, String playerId, boolean away, boolean hedged) implements LogRecord {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(3).writeString(roomId).writeString(playerId).writeBoolean(away);
+            writer.writeByte(3)
+                    .writeString(roomId)
+                    .writeString(playerId)
+                    .writeBoolean(away)
+                    .writeBoolean(hedged);
         }
     }
 
@@ -91,11 +99,30 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /**
+     * Copies part of a backup into a read-only shard.
+     */
+    record ImportValues(List<StoredValue> values) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(9).writeList(values);
+        }
+    }
+
+    /** Has no effect. Its commit proves that the primary's state was current, which a negative reply needs. */
+    record ConfirmLeadership() implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(10);
+        }
+    }
+
     static LogRecord read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
             case 2 -> new SeatPlayer(reader.readString(), reader.readString(), reader.readLong());
-            case 3 -> new MarkAway(reader.readString(), reader.readString(), reader.readBoolean());
+            case 3 ->
+                new MarkPresence(reader.readString(), reader.readString(), reader.readBoolean(), reader.readBoolean());
             case 4 -> new UnseatPlayer(reader.readString(), reader.readString());
             case 5 -> new OpenQuestion(reader.readString(), reader.readInt(), QuestionSettings.read(reader));
             case 6 ->
@@ -109,6 +136,8 @@ public sealed interface LogRecord extends Encodable {
                         reader.readLong(),
                         reader.readString(),
                         CloseEvidence.read(reader));
+            case 9 -> new ImportValues(reader.readList(StoredValue::read));
+            case 10 -> new ConfirmLeadership();
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

@@ -1,5 +1,7 @@
 package io.fairbuzz.core.model;
 
+import org.jspecify.annotations.Nullable;
+
 /** Why an answer is refused, in order of precedence. The lowercase name is public; the ordinal is stored. */
 public enum RefusalReason {
     INVALID_STAMP("The stamp was not issued for this question."),
@@ -16,6 +18,14 @@ public enum RefusalReason {
 
     RefusalReason(String detail) {
         this.detail = detail;
+    }
+
+    /** Returns the refusal that a player's first answer gets whatever its timing, or null. */
+    public static @Nullable RefusalReason findParticipationRefusal(boolean eligible, boolean passed) {
+        if (!eligible) {
+            return NOT_ELIGIBLE;
+        }
+        return passed ? ALREADY_PASSED : null;
     }
 
     public String getDetail() {

@@ -1,0 +1,201 @@
+package io.fairbuzz.core.archive;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.codec.MalformedDataException;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.RankingEntry;
+import io.fairbuzz.core.model.RulingSummary;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rooms, closed questions and feed of one shard. A closed question never changes, so any thread may read it.
+ *
+ * <p>A question's results are stored in pages, ranked players first and in rank order. A question with several pages
+ * also has a hash index from player to page, so the cost of a read does not depend on the size of the room.
+ */
+public final class Archive {
+    /** The version of the keys and values, which the live state and each backup record. */
+    public static final int FORMAT_VERSION = 1;
+
+    private static final int PAGE_SIZE = 128;
+    private static final int EXPORT_PAGE_BYTES = 256 * 1024;
+
+    private final KeyValueStore store;
+
+    public Archive(KeyValueStore store) {
+        this.store = store;
+    }
+
+    public void putRoom(String roomId, RoomHeader header) {
+        store.put(ArchiveKeys.createRoomKey(roomId), header.encode());
+    }
+
+    public @Nullable RoomHeader findRoom(String roomId) {
+        return findValue(ArchiveKeys.createRoomKey(roomId), RoomHeader::read);
+    }
+
+    /** Stores a closed question. The header follows the results, so a reader that finds it finds them too. */
+    public void putRuling(RulingHeader header, List<PlayerResult> results, long feedPosition) {
+        String roomId = header.summary().roomId();
+        int question = header.summary().question();
+        int pageCount = countPages(header);
+        BinaryWriter[] buckets = new BinaryWriter[pageCount > 1 ? pageCount : 0];
+        Arrays.setAll(buckets, _ -> new BinaryWriter());
+        for (int page = 0; page < pageCount; page++) {
+            List<PlayerResult> pageResults =
+                    results.subList(page * PAGE_SIZE, Math.min(results.size(), (page + 1) * PAGE_SIZE));
+            store.put(
+                    ArchiveKeys.createResultsKey(roomId, question, page),
+                    new BinaryWriter().writeList(pageResults).toByteArray());
+            if (pageCount > 1) {
+                for (PlayerResult result : pageResults) {
+                    long hash = hashPlayerId(result.playerId());
+                    buckets[selectBucket(hash, pageCount)]
+                            .writeNumber(getFingerprint(hash))
+                            .writeNumber(page);
+                }
+            }
+        }
+        for (int bucket = 0; bucket < buckets.length; bucket++) {
+            store.put(ArchiveKeys.createIndexKey(roomId, question, bucket), buckets[bucket].toByteArray());
+        }
+        store.put(ArchiveKeys.createHeaderKey(roomId, question), header.encode());
+        store.put(
+                ArchiveKeys.createFeedKey(feedPosition),
+                new BinaryWriter().writeString(roomId).writeNumber(question).toByteArray());
+    }
+
+    public @Nullable RulingHeader findRuling(String roomId, int question) {
+        return findValue(ArchiveKeys.createHeaderKey(roomId, question), RulingHeader::read);
+    }
+
+    /** Returns at most {@code limit} ranking entries, from rank {@code offset + 1}. */
+    public List<RankingEntry> readRanking(RulingHeader header, int offset, int limit) {
+        int end = (int) Math.min(header.summary().rankedCount(), (long) offset + limit);
+        List<RankingEntry> entries = new ArrayList<>();
+        for (int page = offset / PAGE_SIZE; offset + entries.size() < end; page++) {
+            for (PlayerResult result : readPage(header, page)) {
+                if (result.rank() > offset && result.rank() <= end) {
+                    entries.add(result.toRankingEntry());
+                }
+            }
+        }
+        return entries;
+    }
+
+    /** Returns null for a player who was neither seated at the opening nor bound by an answer. */
+    public @Nullable PlayerResult findResult(RulingHeader header, String playerId) {
+        int pageCount = countPages(header);
+        if (pageCount <= 1) {
+            return pageCount == 0 ? null : findInPage(header, 0, playerId);
+        }
+        long hash = hashPlayerId(playerId);
+        BinaryReader bucket = requireValue(ArchiveKeys.createIndexKey(
+                header.summary().roomId(), header.summary().question(), selectBucket(hash, pageCount)));
+        PlayerResult result = null;
+        while (result == null && bucket.hasRemaining()) {
+            boolean matches = bucket.readLong() == getFingerprint(hash);
+            int page = bucket.readInt();
+            result = matches ? findInPage(header, page, playerId) : null;
+        }
+        return result;
+    }
+
+    /** Returns the ruling at a feed position from 1 to the shard's ruling count. */
+    public RulingSummary readFeedEntry(long position) {
+        BinaryReader entry = requireValue(ArchiveKeys.createFeedKey(position));
+        return RulingHeader.read(requireValue(ArchiveKeys.createHeaderKey(entry.readString(), entry.readInt())))
+                .summary();
+    }
+
+    public void putLateAnswer(String roomId, int question, String playerId, JudgedAnswer judged) {
+        store.put(ArchiveKeys.createLateAnswerKey(roomId, question, playerId), judged.encode());
+    }
+
+    public @Nullable JudgedAnswer findLateAnswer(String roomId, int question, String playerId) {
+        return findValue(ArchiveKeys.createLateAnswerKey(roomId, question, playerId), JudgedAnswer::read);
+    }
+
+    public void putLiveState(Encodable state) {
+        store.put(
+                ArchiveKeys.createLiveStateKey(),
+                new BinaryWriter().writeByte(FORMAT_VERSION).writeValue(state).toByteArray());
+    }
+
+    public @Nullable BinaryReader findLiveState() {
+        return findValue(
+                ArchiveKeys.createLiveStateKey(), reader -> reader.requireVersion("the shard's store", FORMAT_VERSION));
+    }
+
+    /** Returns the next page of everything but the live state; an empty page is the last. */
+    public List<StoredValue> exportValues(byte[] afterKey) {
+        return store.scan(afterKey, EXPORT_PAGE_BYTES).stream()
+                .filter(value -> !Arrays.equals(value.key(), ArchiveKeys.createLiveStateKey()))
+                .toList();
+    }
+
+    /** Stores exported values and returns the highest feed position among them, or 0. */
+    public long importValues(List<StoredValue> values) {
+        long feedPosition = 0;
+        for (StoredValue value : values) {
+            store.put(value.key(), value.value());
+            feedPosition = Math.max(feedPosition, ArchiveKeys.parseFeedPosition(value.key()));
+        }
+        return feedPosition;
+    }
+
+    private @Nullable PlayerResult findInPage(RulingHeader header, int page, String playerId) {
+        for (PlayerResult result : readPage(header, page)) {
+            if (result.playerId().equals(playerId)) {
+                return result;
+            }
+        }
+        return null;
+    }
+
+    private List<PlayerResult> readPage(RulingHeader header, int page) {
+        return requireValue(ArchiveKeys.createResultsKey(
+                        header.summary().roomId(), header.summary().question(), page))
+                .readList(PlayerResult::read);
+    }
+
+    private <T> @Nullable T findValue(byte[] key, Function<BinaryReader, T> readValue) {
+        byte[] bytes = store.get(key);
+        return bytes == null ? null : readValue.apply(new BinaryReader(bytes));
+    }
+
+    private BinaryReader requireValue(byte[] key) {
+        byte[] bytes = store.get(key);
+        if (bytes == null) {
+            throw new MalformedDataException(
+                    "the store lacks key=" + HexFormat.of().formatHex(key));
+        }
+        return new BinaryReader(bytes);
+    }
+
+    private static int countPages(RulingHeader header) {
+        return Math.ceilDiv(header.resultCount(), PAGE_SIZE);
+    }
+
+    /** {@link String#hashCode} is specified, so it is stable across releases. */
+    private static long hashPlayerId(String playerId) {
+        return playerId.hashCode() * 0x9E3779B97F4A7C15L;
+    }
+
+    private static int selectBucket(long hash, int bucketCount) {
+        return Math.floorMod((int) (hash >>> 18), bucketCount);
+    }
+
+    /** Returns 14 bits, which encode in 2 bytes. */
+    private static long getFingerprint(long hash) {
+        return hash >> 50;
+    }
+}

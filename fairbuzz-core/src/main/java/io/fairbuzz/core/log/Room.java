@@ -1,0 +1,73 @@
+package io.fairbuzz.core.log;
+
+import io.fairbuzz.core.archive.RoomHeader;
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.model.RoomSettings;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The committed state of a room. Only {@link ShardState} changes it. */
+public final class Room implements Encodable {
+    final Map<String, Seat> seats = new LinkedHashMap<>();
+    RoomHeader header;
+
+    @Nullable
+    Question openQuestion;
+
+    private final String id;
+
+    Room(String id, RoomHeader header) {
+        this.id = id;
+        this.header = header;
+    }
+
+    public String getId() {
+        return id;
+    }
+
+    public RoomSettings getSettings() {
+        return header.settings();
+    }
+
+    public int getLastRuled() {
+        return header.lastRuled();
+    }
+
+    /** Returns the number of the last opened question, or 0. */
+    public int getLastQuestion() {
+        return openQuestion == null ? header.lastRuled() : openQuestion.getNumber();
+    }
+
+    public @Nullable Question getOpenQuestion() {
+        return openQuestion;
+    }
+
+    public @Nullable Question findOpenQuestion(int number) {
+        return openQuestion != null && openQuestion.getNumber() == number ? openQuestion : null;
+    }
+
+    public Collection<Seat> getSeats() {
+        return Collections.unmodifiableCollection(seats.values());
+    }
+
+    public @Nullable Seat findSeat(String playerId) {
+        return seats.get(playerId);
+    }
+
+    static Room read(BinaryReader reader) {
+        Room room = new Room(reader.readString(), RoomHeader.read(reader));
+        reader.readList(Seat::read).forEach(seat -> room.seats.put(seat.playerId(), seat));
+        room.openQuestion = reader.readOptional(Question::read);
+        return room;
+    }
+
+    @Override
+    public void write(BinaryWriter writer) {
+        writer.writeString(id).writeValue(header).writeList(seats.values()).writeOptional(openQuestion);
+    }
+}

@@ -1,0 +1,115 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.log.LogEntry;
+import io.fairbuzz.core.log.LogRecord;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups a primary's records into entries, and defers every visible effect until the records before it are committed.
+ * Callbacks run in log order, each right after its record is applied, so they see exactly that committed state.
+ */
+final class CommitPipeline {
+    /** An entry costs far more than a record, so records that no room is waiting for are collected for this long. */
+    private static final long LAZY_DELAY_MICROS = 40_000;
+
+    /** Further records wait for a commit, which makes entries larger as load grows. */
+    private static final int MAX_ENTRIES_IN_FLIGHT = 2;
+
+    /** An entry is proposed at once when it reaches this size. */
+    private static final int FULL_ENTRY_BYTES = 256 * 1024;
+
+    /** With this many uncommitted entries, the primary refuses host requests. */
+    private static final int OVERLOAD_ENTRY_COUNT = 256;
+
+    /** Runs after a record is applied. */
+    interface Completion {
+        void complete(boolean effective);
+    }
+
+    private record Callback(long recordCount, Completion completion) {}
+
+    private final ReplicaEnvironment environment;
+    private final long term;
+    private final Queue<Callback> callbacks = new ArrayDeque<>();
+
+    /** {@link #proposedCount} at the end of each uncommitted entry. */
+    private final Queue<Long> entryEnds = new ArrayDeque<>();
+
+    private @Nullable BinaryWriter openEntry;
+    private long openEntryDueAt;
+    private long proposedCount;
+    private long appliedCount;
+
+    CommitPipeline(ReplicaEnvironment environment, long term) {
+        this.environment = environment;
+        this.term = term;
+    }
+
+    void proposeRecord(LogRecord record) {
+        if (openEntry == null) {
+            openEntry = LogEntry.startEntry(term);
+            openEntryDueAt = environment.readClock() + LAZY_DELAY_MICROS;
+        }
+        proposedCount++;
+        if (openEntry.writeValue(record).getSize() >= FULL_ENTRY_BYTES) {
+            appendEntry(openEntry);
+        }
+    }
+
+    void proposeRecord(LogRecord record, Completion completion) {
+        proposeRecord(record);
+        callbacks.add(new Callback(proposedCount, completion));
+    }
+
+    /** Proposes a record that the primary has already acted on, so that the state machine must accept it. */
+    void proposeDecision(LogRecord record, Runnable action) {
+        proposeRecord(record, effective -> {
+            if (!effective) {
+                throw new IllegalStateException("the state machine rejected " + record + " of term=" + term);
+            }
+            action.run();
+        });
+    }
+
+    /** Runs {@code action} once every record proposed so far is committed, which may be now. */
+    void runAfterCommit(Runnable action) {
+        if (appliedCount == proposedCount && callbacks.isEmpty()) {
+            action.run();
+        } else {
+            callbacks.add(new Callback(proposedCount, _ -> action.run()));
+        }
+    }
+
+    /** Ends the lazy delay of the records proposed so far. */
+    void expediteCommit() {
+        openEntryDueAt = Long.MIN_VALUE;
+    }
+
+    void flush(long now) {
+        if (openEntry != null && now >= openEntryDueAt && entryEnds.size() < MAX_ENTRIES_IN_FLIGHT) {
+            appendEntry(openEntry);
+        }
+    }
+
+    void onRecordApplied(boolean effective) {
+        if (++appliedCount == entryEnds.element()) {
+            entryEnds.remove();
+        }
+        while (!callbacks.isEmpty() && callbacks.element().recordCount() == appliedCount) {
+            callbacks.remove().completion().complete(effective);
+        }
+    }
+
+    boolean isOverloaded() {
+        return entryEnds.size() >= OVERLOAD_ENTRY_COUNT;
+    }
+
+    private void appendEntry(BinaryWriter entry) {
+        openEntry = null;
+        entryEnds.add(proposedCount);
+        environment.appendEntry(term, entry.toByteArray());
+    }
+}

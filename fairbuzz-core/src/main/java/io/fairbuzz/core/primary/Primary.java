@@ -1,0 +1,141 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.link.GatewayMessage;
+import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.link.LinkTimeouts;
+import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.model.DisconnectReason;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The decisions of one shard in one term. Everything here is volatile: the next primary rebuilds it from the log and the gateways' replay. */
+final class Primary {
+    private final PrimaryContext context;
+    private final HostCommands hostCommands;
+    private final Map<Long, GatewayLink> links = new LinkedHashMap<>();
+    private long tickedAt;
+
+    Primary(PrimaryContext context, Map<String, Long> openedAtByRoom) {
+        this.context = context;
+        this.hostCommands = new HostCommands(context);
+        this.tickedAt = context.readClock();
+        for (Room committed : context.state.getLiveRooms()) {
+            PrimaryRoom.activate(context, committed).recoverState(committed, openedAtByRoom.get(committed.getId()));
+        }
+    }
+
+    long getTerm() {
+        return context.term;
+    }
+
+    void onRecordApplied(boolean effective) {
+        context.pipeline.onRecordApplied(effective);
+    }
+
+    void submitRequest(HostRequest request, Consumer<HostReply> reply) {
+        hostCommands.submitRequest(request, reply);
+    }
+
+    /** Returns false if {@code batch} neither opens nor continues a link. */
+    boolean receiveBatch(String fromNodeId, long gatewayId, GatewayPacket.Batch batch) {
+        context.readClock();
+        GatewayLink link = links.get(gatewayId);
+        if (batch.sequence() == 0 && (link == null || batch.epoch() > link.epoch)) {
+            if (link != null) {
+                orphanPlayers(link);
+            }
+            link = new GatewayLink(context, fromNodeId, gatewayId, batch.epoch());
+            links.put(gatewayId, link);
+        }
+        if (link == null || !link.acceptBatch(batch)) {
+            return false;
+        }
+        for (GatewayMessage message : batch.messages()) {
+            receiveMessage(link, message);
+        }
+        return true;
+    }
+
+    void flush() {
+        long now = context.readClock();
+        if (now - tickedAt >= ShardReplica.TICK_MICROS / 2) {
+            tickedAt = now;
+            checkLinks();
+            context.absences.expireTimers(context.environment.isAcceptingPlayers());
+        }
+        context.changedRounds.removeIf(round -> round.processChanges(now));
+        for (GatewayLink link = context.unflushedLinks.poll(); link != null; link = context.unflushedLinks.poll()) {
+            link.flush();
+        }
+        context.pipeline.flush(now);
+    }
+
+    void stop() {
+        links.values().forEach(GatewayLink::sendReset);
+        hostCommands.failPendingRequests();
+    }
+
+    private void receiveMessage(GatewayLink link, GatewayMessage message) {
+        Attachment attachment = link.attachments.get(message.handle());
+        if (attachment == null) {
+            if (message instanceof GatewayMessage.Join join) {
+                joinRoom(link, join);
+            }
+            return;
+        }
+        Player player = attachment.player;
+        switch (message) {
+            case GatewayMessage.SubmitAnswer answer -> player.room.receiveAnswer(attachment, answer);
+            case GatewayMessage.SubmitPass pass -> player.room.receivePass(attachment, pass);
+            case GatewayMessage.ReportExpiry expiry -> player.room.receiveExpiry(attachment, expiry);
+            case GatewayMessage.ReportAway report -> {
+                attachment.away = report.away();
+                player.refreshPresence();
+            }
+            case GatewayMessage.ReportIsolation _ -> player.excuseLostTime();
+            case GatewayMessage.Detach detach -> player.detachConnection(attachment, detach);
+            case GatewayMessage.Join join ->
+                throw new IllegalStateException("the link already has the handle of " + join);
+        }
+    }
+
+    private void joinRoom(GatewayLink link, GatewayMessage.Join join) {
+        Room committed = context.readOnly ? null : context.state.findRoom(join.roomId());
+        if (committed != null) {
+            PrimaryRoom.activate(context, committed).joinPlayer(link, join, committed.findSeat(join.playerId()));
+            return;
+        }
+        context.pipeline.proposeRecord(
+                new LogRecord.ConfirmLeadership(),
+                _ -> link.sendMessage(new PrimaryMessage.Disconnect(join.handle(), DisconnectReason.UNKNOWN_ROOM)));
+    }
+
+    private void checkLinks() {
+        for (Iterator<GatewayLink> iterator = links.values().iterator(); iterator.hasNext(); ) {
+            GatewayLink link = iterator.next();
+            if (link.getSilenceMicros() > LinkTimeouts.GATEWAY_LOST_MICROS) {
+                iterator.remove();
+                orphanPlayers(link);
+                link.sendReset();
+                continue;
+            }
+            if (link.getSilenceMicros() > LinkTimeouts.STALL_MICROS && !link.attachments.isEmpty()) {
+                context.markInterruption();
+            }
+            link.sendDueHeartbeat();
+        }
+    }
+
+    private static void orphanPlayers(GatewayLink link) {
+        for (Attachment attachment : List.copyOf(link.attachments.values())) {
+            attachment.player.loseConnection(attachment);
+        }
+    }
+}

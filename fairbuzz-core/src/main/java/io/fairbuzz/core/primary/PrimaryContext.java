@@ -1,0 +1,69 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.timing.ServiceClock;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/** What the parts of one {@link Primary} share. */
+final class PrimaryContext {
+    /** After a failover or a long pause, joins queued on other links get this long to overtake an expiry. */
+    private static final long SETTLE_MICROS = 300_000;
+
+    private static final long MIN_UNSETTLING_PAUSE_MICROS = 150_000;
+
+    final ReplicaEnvironment environment;
+    final ShardState state;
+    final long term;
+    final boolean readOnly;
+    final CommitPipeline pipeline;
+    final ServiceClock serviceClock;
+    final AbsenceTimers absences;
+    final Map<String, PrimaryRoom> rooms = new LinkedHashMap<>();
+
+    /** Rounds that may be able to close, or that have a cutoff to announce. */
+    final Set<Round> changedRounds = new LinkedHashSet<>();
+
+    final Queue<GatewayLink> unflushedLinks = new ArrayDeque<>();
+
+    private long interruptedAt;
+    private long settledAt;
+
+    PrimaryContext(ReplicaEnvironment environment, ShardState state, long term, boolean readOnly) {
+        this.environment = environment;
+        this.state = state;
+        this.term = term;
+        this.readOnly = readOnly;
+        this.pipeline = new CommitPipeline(environment, term);
+        this.interruptedAt = environment.readClock();
+        this.settledAt = interruptedAt + SETTLE_MICROS;
+        this.serviceClock = new ServiceClock(interruptedAt, ShardReplica.TICK_MICROS);
+        this.absences = new AbsenceTimers(serviceClock);
+    }
+
+    long readClock() {
+        long now = environment.readClock();
+        if (serviceClock.advance(now) >= MIN_UNSETTLING_PAUSE_MICROS) {
+            interruptedAt = now;
+            settledAt = now + SETTLE_MICROS;
+        }
+        return now;
+    }
+
+    /** Records that the service, not a player's link, may be delaying players right now. */
+    void markInterruption() {
+        interruptedAt = readClock();
+    }
+
+    boolean wasInterruptedSince(long since) {
+        return interruptedAt >= since;
+    }
+
+    boolean isSettled(long now) {
+        return now >= settledAt;
+    }
+}

@@ -1,0 +1,34 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.RefusalReason;
+import org.jspecify.annotations.Nullable;
+
+/** The inputs and outputs of a {@link ShardReplica}. No method blocks or calls back. */
+public interface ReplicaEnvironment {
+    /** Returns monotonic microseconds. */
+    long readClock();
+
+    /** Proposes an entry. The entries of {@code term} commit in order without gaps, or its leadership ends. */
+    void appendEntry(long term, byte[] entry);
+
+    /** Sends a packet, which may be lost. */
+    void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet);
+
+    /** Returns the node that this replica believes to be the leader. */
+    @Nullable
+    String findLeader();
+
+    /** Returns whether this node, which is an endpoint of all the shard's rooms, accepts players. */
+    boolean isAcceptingPlayers();
+
+    /** Reports a ruling that was committed {@code waitMicros} after the question's last answer or pass arrived. */
+    default void observeRuling(CloseEvidence evidence, long waitMicros) {}
+
+    /** Reports the committed verdict on a player's first answer. */
+    default void observeVerdict(@Nullable RefusalReason refusal) {}
+
+    /** Reports a late answer that would have won. */
+    default void observeLateWinner() {}
+}

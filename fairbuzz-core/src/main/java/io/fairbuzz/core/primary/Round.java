@@ -1,0 +1,270 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.link.AnswerTiming;
+import io.fairbuzz.core.link.GatewayMessage;
+import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Participant;
+import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.log.Ranking;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.timing.ReactionBounds;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One open question on its primary: judges each answer, announces the cutoff, and closes when nobody is awaited. */
+final class Round {
+    private static final long CUTOFF_NOTICE_INTERVAL_MICROS = 50_000;
+
+    private final PrimaryContext context;
+    private final PrimaryRoom room;
+    private final QuestionAge age;
+
+    /** The only state that players may be shown. */
+    private final Question committed;
+
+    /** {@link #committed} plus the proposed records. */
+    private final Question decided;
+
+    private int awaitedCount;
+    private boolean closed;
+    private long maxAllowanceMicros;
+    private long lastResponseAt;
+    private long announcedCutoffMicros;
+    private long nextCutoffNoticeAt = Long.MIN_VALUE;
+
+    Round(PrimaryContext context, PrimaryRoom room, Question committed, QuestionAge age) {
+        this.context = context;
+        this.room = room;
+        this.age = age;
+        this.committed = committed;
+        this.decided = committed.copy();
+        this.maxAllowanceMicros = room.settings.minAllowanceMicros();
+        this.lastResponseAt = age.openedLatest();
+        this.announcedCutoffMicros = committed.getCutoffMicros();
+        context.changedRounds.add(this);
+    }
+
+    int getNumber() {
+        return committed.getNumber();
+    }
+
+    long getCutoffMicros() {
+        return committed.getCutoffMicros();
+    }
+
+    long getOpenedLatest() {
+        return age.openedLatest();
+    }
+
+    /** Returns whether the ruling has been proposed. */
+    boolean isClosed() {
+        return closed;
+    }
+
+    void sendPrompts() {
+        FanOut<PrimaryMessage.PromptRecipient> fanOut = new FanOut<>(this::createPrompt);
+        for (Player player : room.players.values()) {
+            refreshAwaited(player);
+            Participant participant = committed.findParticipant(player.id);
+            for (Attachment attachment : player.attachments) {
+                if (participant != null && attachment.welcomed) {
+                    fanOut.addRecipient(
+                            attachment.link,
+                            new PrimaryMessage.PromptRecipient(
+                                    attachment.handle, participant.eligible(), player.attachments.size() > 1));
+                }
+            }
+        }
+        fanOut.sendRemaining();
+    }
+
+    void resumeConnection(Attachment attachment) {
+        Player player = attachment.player;
+        Participant participant = committed.findParticipant(player.id);
+        if (participant != null && participant.seated()) {
+            long now = context.readClock();
+            attachment.link.appendMessage(createPrompt(List.of()));
+            attachment.link.appendMessage(new PrimaryMessage.Resume(
+                    attachment.handle,
+                    participant.eligible(),
+                    participant.sessionHash() != player.getSessionHash(),
+                    age.getMinMicros(now),
+                    now - player.getChargedFrom(this),
+                    participant.passed(),
+                    participant.judged()));
+        }
+    }
+
+    void receiveAnswer(Attachment attachment, GatewayMessage.SubmitAnswer message) {
+        Player player = attachment.player;
+        Participant participant = decided.findParticipant(player.id);
+        JudgedAnswer bound = participant == null ? null : participant.judged();
+        if (bound != null) {
+            context.pipeline.runAfterCommit(
+                    () -> attachment.sendReply(message.submissionId(), bound.judgeRetry(message.answer())));
+            return;
+        }
+        lastResponseAt = context.readClock();
+        JudgedAnswer judged = judgeAnswer(player, participant, message, lastResponseAt - message.heldMicros());
+        long previousCutoffMicros = decided.getCutoffMicros();
+        decided.bindAnswer(player.id, judged);
+        boolean lowersCutoff = decided.getCutoffMicros() < previousCutoffMicros;
+        context.pipeline.proposeDecision(new LogRecord.BindAnswer(room.id, getNumber(), player.id, judged), () -> {
+            attachment.sendReply(message.submissionId(), judged.refusal());
+            context.environment.observeVerdict(judged.refusal());
+            if (lowersCutoff) {
+                context.changedRounds.add(this);
+            }
+        });
+        if (lowersCutoff) {
+            context.pipeline.expediteCommit();
+        }
+        recordAllowance(message.timing().allowanceMicros());
+        refreshAwaited(player);
+    }
+
+    void receivePass(Player player) {
+        if (decided.bindPass(player.id)) {
+            lastResponseAt = context.readClock();
+            context.pipeline.proposeRecord(new LogRecord.BindPass(room.id, getNumber(), player.id));
+            refreshAwaited(player);
+        }
+    }
+
+    void recordAllowance(long allowanceMicros) {
+        maxAllowanceMicros = Math.max(maxAllowanceMicros, allowanceMicros);
+    }
+
+    /** Nobody is awaited once the round is closed, so each round starts with every {@link Player#awaited} false. */
+    void refreshAwaited(Player player) {
+        boolean awaited = !closed && decided.isUndecided(player.id) && player.isWithinDeadline(this);
+        if (player.awaited != awaited) {
+            player.awaited = awaited;
+            awaitedCount += awaited ? 1 : -1;
+            if (awaitedCount == 0) {
+                context.changedRounds.add(this);
+            }
+        }
+    }
+
+    /** Closes the round or announces its cutoff. Returns false if one of these must wait for a later call. */
+    boolean processChanges(long now) {
+        if (closed) {
+            return true;
+        }
+        if (awaitedCount == 0 && (decided.getUndecidedCount() == 0 || context.isSettled(now))) {
+            proposeRuling(now);
+            return true;
+        }
+        if (getCutoffMicros() < announcedCutoffMicros && now >= nextCutoffNoticeAt) {
+            nextCutoffNoticeAt = now + CUTOFF_NOTICE_INTERVAL_MICROS;
+            announceCutoff();
+        }
+        return awaitedCount > 0 && getCutoffMicros() == announcedCutoffMicros;
+    }
+
+    /** {@code arrivedLatest} is on the primary's clock. */
+    private JudgedAnswer judgeAnswer(
+            Player player, @Nullable Participant participant, GatewayMessage.SubmitAnswer message, long arrivedLatest) {
+        AnswerTiming timing = message.timing();
+        AnswerEvidence evidence = timing.toEvidence(
+                age.getMaxMicros(arrivedLatest),
+                age.getMinMicros(arrivedLatest),
+                wasInterrupted(),
+                player.delayBucket.chargeAnswer(timing.unexplainedMicros()));
+        RefusalReason refusal = participant == null
+                ? RefusalReason.NOT_ELIGIBLE
+                : RefusalReason.findParticipationRefusal(participant.eligible(), participant.passed());
+        if (refusal == null) {
+            refusal = ReactionBounds.findViolation(
+                    message.answer().reactionMicros(), evidence, decided.getSettings(), room.settings);
+        }
+        return new JudgedAnswer(message.answer(), refusal, evidence);
+    }
+
+    private void announceCutoff() {
+        announcedCutoffMicros = getCutoffMicros();
+        Set<GatewayLink> links = new LinkedHashSet<>();
+        for (Player player : room.players.values()) {
+            for (Attachment attachment : player.attachments) {
+                links.add(attachment.link);
+            }
+        }
+        links.forEach(link -> link.sendMessage(new PrimaryMessage.Cutoff(room.id, getNumber(), announcedCutoffMicros)));
+    }
+
+    private void proposeRuling(long now) {
+        closed = true;
+        Ranking ranking = Ranking.rankAnswers(room.id, decided);
+        CloseEvidence evidence = new CloseEvidence(
+                findCloseReason(),
+                age.getMinMicros(now),
+                decided.getCutoffMicros() + maxAllowanceMicros,
+                decided.getUndecidedCount(),
+                wasInterrupted());
+        context.pipeline.proposeDecision(
+                new LogRecord.Ruling(
+                        room.id,
+                        getNumber(),
+                        decided.getAnswerCount(),
+                        decided.getCutoffMicros(),
+                        ranking.shared().summary().digest(),
+                        evidence),
+                () -> {
+                    context.environment.observeRuling(evidence, context.readClock() - lastResponseAt);
+                    sendRulings(ranking);
+                    room.endRound(LateAnswers.WinCondition.of(decided.getSettings(), ranking));
+                });
+        context.pipeline.expediteCommit();
+    }
+
+    private CloseEvidence.Reason findCloseReason() {
+        if (decided.getUndecidedCount() == 0) {
+            return CloseEvidence.Reason.ALL_RESPONDED;
+        }
+        return room.players.values().stream().anyMatch(player -> !player.isAway() && decided.isUndecided(player.id))
+                ? CloseEvidence.Reason.DEADLINE
+                : CloseEvidence.Reason.PLAYERS_AWAY;
+    }
+
+    private void sendRulings(Ranking ranking) {
+        FanOut<PrimaryMessage.RulingRecipient> fanOut =
+                new FanOut<>(recipients -> new PrimaryMessage.Ruling(ranking.shared(), recipients));
+        for (PlayerResult result : ranking.results()) {
+            Player player = room.players.get(result.playerId());
+            if (player == null) {
+                continue;
+            }
+            for (Attachment attachment : player.attachments) {
+                if (attachment.welcomed) {
+                    fanOut.addRecipient(
+                            attachment.link, new PrimaryMessage.RulingRecipient(attachment.handle, result.toOutcome()));
+                }
+            }
+        }
+        fanOut.sendRemaining();
+    }
+
+    private PrimaryMessage createPrompt(List<PrimaryMessage.PromptRecipient> recipients) {
+        QuestionSettings settings = committed.getSettings();
+        return new PrimaryMessage.Prompt(
+                room.id,
+                getNumber(),
+                settings.promptJson(),
+                settings.answerWindowMicros(),
+                getCutoffMicros(),
+                recipients);
+    }
+
+    private boolean wasInterrupted() {
+        return age.isInherited() || context.wasInterruptedSince(age.openedLatest());
+    }
+}

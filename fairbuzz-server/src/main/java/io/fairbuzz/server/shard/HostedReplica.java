@@ -1,0 +1,194 @@
+package io.fairbuzz.server.shard;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.primary.ReplicaEnvironment;
+import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.server.replication.ReplicatedLog;
+import io.fairbuzz.server.replication.ReplicatedStateMachine;
+import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.storage.Directories;
+import io.fairbuzz.server.storage.RocksStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Connects one {@link ShardReplica} to its thread, log, store and network. */
+final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment, AutoCloseable {
+    /** Beyond this, packets are dropped; their gateways keep the answers and replay them. */
+    private static final int MAX_QUEUE_DEPTH = 100_000;
+
+    /** What all replicas of a node share. */
+    record Services(
+            ReplicationService replication,
+            LinkRouter router,
+            ShardMetrics metrics,
+            BooleanSupplier acceptingPlayers) {}
+
+    final ShardThread thread;
+    final Archive archive;
+    final boolean readOnly;
+    final LongPolls longPolls = new LongPolls();
+
+    private final int shard;
+    private final Services services;
+    private final RocksStore store;
+    private final CompletableFuture<ReplicatedLog> startedLog = new CompletableFuture<>();
+
+    /** Owned by {@link #thread}. */
+    private ShardReplica replica;
+
+    private volatile ShardHost.Activity activity = new ShardHost.Activity(0, 0);
+
+    private HostedReplica(int shard, Path directory, boolean readOnly, Services services) throws IOException {
+        this.shard = shard;
+        this.readOnly = readOnly;
+        this.services = services;
+        this.store = new RocksStore(directory.resolve("store"));
+        this.archive = new Archive(store);
+        this.replica = new ShardReplica(this, new ShardState(archive), readOnly);
+        this.thread = new ShardThread(shard, this::finishTaskGroup);
+    }
+
+    static HostedReplica start(int shard, Path directory, List<String> members, boolean readOnly, Services services)
+            throws IOException {
+        HostedReplica hosted = new HostedReplica(shard, directory, readOnly, services);
+        hosted.thread.start();
+        hosted.startedLog.complete(services.replication()
+                .startGroup(ShardHost.getGroupId(shard), directory.resolve("raft"), members, hosted));
+        services.router().registerReplica(shard, hosted::receivePacket);
+        return hosted;
+    }
+
+    /** Waits if the log calls this state machine before its own start has returned. */
+    ReplicatedLog getLog() {
+        return startedLog.join();
+    }
+
+    ShardHost.Activity getActivity() {
+        return activity;
+    }
+
+    /** For {@link #thread} only. */
+    ShardReplica getReplica() {
+        return replica;
+    }
+
+    @Override
+    public void apply(long index, long term, byte[] data) {
+        ReplicatedLog log = startedLog.getNow(null);
+        boolean replayed = log == null || log.isRecovering();
+        thread.execute(() -> replica.applyEntry(term, data, replayed));
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        thread.execute(() -> replica.startLeading(term));
+    }
+
+    @Override
+    public void onLeaderStop() {
+        thread.execute(() -> replica.stopLeading());
+    }
+
+    @Override
+    public CompletableFuture<Void> saveSnapshot(Path directory) {
+        return CompletableFuture.runAsync(
+                        () -> {
+                            replica.getState().saveLiveState();
+                            store.freezeDatabase();
+                        },
+                        thread)
+                .thenRunAsync(
+                        () -> store.saveCheckpoint(directory),
+                        Thread.ofPlatform().name("snapshot-" + shard).daemon()::start)
+                .whenCompleteAsync((_, _) -> store.unfreezeDatabase(), thread);
+    }
+
+    @Override
+    public void loadSnapshot(Path directory) {
+        CompletableFuture.runAsync(
+                        () -> {
+                            replica.stopLeading();
+                            try {
+                                store.loadCheckpoint(Directories.listFiles(directory));
+                            } catch (IOException exception) {
+                                throw new UncheckedIOException(exception);
+                            }
+                            replica = new ShardReplica(this, new ShardState(archive), readOnly);
+                        },
+                        thread)
+                .join();
+    }
+
+    @Override
+    public long readClock() {
+        return System.nanoTime() / 1000;
+    }
+
+    @Override
+    public void appendEntry(long term, byte[] entry) {
+        getLog().append(term, entry);
+    }
+
+    @Override
+    public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {
+        services.router().sendToGateway(nodeId, shard, gatewayId, packet);
+    }
+
+    @Override
+    public @Nullable String findLeader() {
+        return getLog().getLeader();
+    }
+
+    @Override
+    public boolean isAcceptingPlayers() {
+        return services.acceptingPlayers().getAsBoolean();
+    }
+
+    @Override
+    public void observeRuling(CloseEvidence evidence, long waitMicros) {
+        services.metrics().recordRuling(evidence, waitMicros);
+    }
+
+    @Override
+    public void observeVerdict(@Nullable RefusalReason refusal) {
+        services.metrics().recordVerdict(refusal);
+    }
+
+    @Override
+    public void observeLateWinner() {
+        services.metrics().recordLateWinner();
+    }
+
+    @Override
+    public void close() {
+        services.router().unregisterReplica(shard);
+        getLog().close();
+        onLeaderStop();
+        thread.close();
+        store.close();
+    }
+
+    private void receivePacket(String fromNodeId, long gatewayId, GatewayPacket packet) {
+        if (thread.getQueueDepth() < MAX_QUEUE_DEPTH) {
+            thread.execute(() -> replica.receivePacket(fromNodeId, gatewayId, packet));
+        }
+    }
+
+    private long finishTaskGroup() {
+        replica.flush();
+        ShardState state = replica.getState();
+        longPolls.wakePolls(state);
+        activity = new ShardHost.Activity(state.getSeatCount(), state.getOpenQuestionCount());
+        return replica.isLeading() ? ShardReplica.TICK_MICROS : Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,111 @@
+package io.fairbuzz.server.shard;
+
+import io.fairbuzz.core.host.HostQueries;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Serves host requests from this node's replicas. An empty result means that the request had no effect here and should go to another replica. */
+final class RequestServer implements AutoCloseable {
+    private static final int MAX_ACTIVE_REQUESTS = 50_000;
+    private static final int READ_THREAD_COUNT = 2;
+
+    /** Releases a request whose replica was stopped. */
+    private static final long ABANDON_TIMEOUT_MILLIS = 10_000;
+
+    private final Semaphore activeRequests = new Semaphore(MAX_ACTIVE_REQUESTS);
+
+    /** Reads stored rulings, which may be large or on disk, away from the shard threads. */
+    private final ExecutorService readThreads = Executors.newFixedThreadPool(
+            READ_THREAD_COUNT,
+            Thread.ofPlatform().name("ruling-read-", 0).daemon().factory());
+
+    CompletableFuture<Optional<HostReply>> serveRequest(@Nullable HostedReplica hosted, HostRequest request) {
+        return admitRequest(
+                hosted,
+                request,
+                replica -> HostQueries.needsPrimary(request)
+                        ? submitCommand(replica, request)
+                        : runQuery(replica, request).thenApply(Optional::of));
+    }
+
+    /** Reads a ruling from the replica's own store, without asking any other node. */
+    CompletableFuture<Optional<HostReply>> serveLocalRuling(
+            @Nullable HostedReplica hosted, HostRequest.GetRuling request) {
+        return admitRequest(hosted, request, replica -> findStoredRuling(replica, request));
+    }
+
+    @Override
+    public void close() {
+        readThreads.shutdown();
+    }
+
+    private CompletableFuture<Optional<HostReply>> admitRequest(
+            @Nullable HostedReplica hosted,
+            HostRequest request,
+            Function<HostedReplica, CompletableFuture<Optional<HostReply>>> serve) {
+        if (hosted == null || hosted.getLog().isRecovering()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        if (!activeRequests.tryAcquire()) {
+            return CompletableFuture.completedFuture(Optional.of(new HostReply.Failure(HostReply.Reason.OVERLOADED)));
+        }
+        return serve.apply(hosted)
+                .orTimeout(request.waitMillis() + ABANDON_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> activeRequests.release());
+    }
+
+    private static CompletableFuture<Optional<HostReply>> submitCommand(HostedReplica hosted, HostRequest request) {
+        CompletableFuture<Optional<HostReply>> result = new CompletableFuture<>();
+        hosted.thread.execute(() -> {
+            if (!hosted.getReplica().submitRequest(request, reply -> result.complete(Optional.of(reply)))) {
+                result.complete(Optional.empty());
+            }
+        });
+        return result;
+    }
+
+    private CompletableFuture<HostReply> runQuery(HostedReplica hosted, HostRequest request) {
+        return readCurrent(hosted, request).thenCompose(reply -> {
+            if (request.waitMillis() == 0 || !reply.isWaitingForRuling()) {
+                return CompletableFuture.completedFuture(reply);
+            }
+            return CompletableFuture.completedFuture(request)
+                    .thenComposeAsync(
+                            _ -> hosted.longPolls.awaitRuling(
+                                    request, hosted.getReplica().getState(), hosted.thread),
+                            hosted.thread)
+                    .thenCompose(_ -> readCurrent(hosted, request));
+        });
+    }
+
+    /** A stored ruling is immutable. Every other reply needs a commit index that a quorum confirms after this call. */
+    private CompletableFuture<HostReply> readCurrent(HostedReplica hosted, HostRequest request) {
+        return findStoredRuling(hosted, request)
+                .thenCompose(stored -> stored.map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> hosted.getLog()
+                                .confirmRead()
+                                .thenApplyAsync(_ -> answerQuery(hosted, request), hosted.thread)));
+    }
+
+    private static HostReply answerQuery(HostedReplica hosted, HostRequest request) {
+        String leader = hosted.getLog().getLeader();
+        return leader == null
+                ? new HostReply.Failure(HostReply.Reason.UNAVAILABLE)
+                : new HostQueries(hosted.getReplica().getState(), hosted.readOnly).answerQuery(request, leader);
+    }
+
+    private CompletableFuture<Optional<HostReply>> findStoredRuling(HostedReplica hosted, HostRequest request) {
+        return request instanceof HostRequest.GetRuling ruling
+                ? CompletableFuture.supplyAsync(
+                        () -> Optional.ofNullable(HostQueries.findRulingPage(hosted.archive, ruling)), readThreads)
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
+}

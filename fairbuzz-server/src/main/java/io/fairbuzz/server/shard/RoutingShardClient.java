@@ -1,0 +1,178 @@
+package io.fairbuzz.server.shard;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.host.HostQueries;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.replication.ReplicatedLog;
+import io.fairbuzz.server.transport.MessageType;
+import io.fairbuzz.server.transport.NodeTransport;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes host requests to a replica that can answer them, on this node or another.  */
+public final class RoutingShardClient implements ShardClient, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RoutingShardClient.class);
+    private static final int WIRE_VERSION = 1;
+    private static final HostReply UNAVAILABLE = new HostReply.Failure(HostReply.Reason.UNAVAILABLE);
+
+    /** Longer than an election. */
+    private static final long RETRY_TIMEOUT_MILLIS = 3000;
+
+    private static final long ATTEMPT_TIMEOUT_MILLIS = 1200;
+
+    /** A long poll is repeated in parts, so that a paused replica cannot hold it to its end. */
+    private static final int MAX_POLL_MILLIS = 2000;
+
+    private static final Executor RETRY_DELAY =
+            CompletableFuture.delayedExecutor(25, TimeUnit.MILLISECONDS, Runnable::run);
+
+    private final NodeTransport transport;
+    private final ClusterView cluster;
+    private final ShardHost host;
+    private final RequestServer server = new RequestServer();
+
+    /** For each shard, the node that last answered a command, or that answered a query after another had failed. */
+    private final Map<Integer, String> responsiveNodes = new ConcurrentHashMap<>();
+
+    /** Also serves other nodes' requests to the replicas of {@code host}. */
+    public RoutingShardClient(NodeTransport transport, ClusterView cluster, ShardHost host) {
+        this.transport = transport;
+        this.cluster = cluster;
+        this.host = host;
+        transport.registerRequestHandler(MessageType.HOST_REQUEST, (_, payload) -> serveRemoteRequest(payload));
+        transport.registerRequestHandler(MessageType.HOST_READ, (_, payload) -> serveRemoteRequest(payload));
+    }
+
+    @Override
+    public CompletableFuture<HostReply> sendRequest(int shard, HostRequest request) {
+        Call call = new Call(shard, request);
+        call.tryAllReplicas();
+        return call.result;
+    }
+
+    @Override
+    public CompletableFuture<HostReply> readLocalRuling(int shard, HostRequest.GetRuling request) {
+        return server.serveLocalRuling(host.findReplica(shard), request)
+                .handle((reply, failure) -> failure == null ? reply.orElse(UNAVAILABLE) : UNAVAILABLE);
+    }
+
+    @Override
+    public void close() {
+        server.close();
+    }
+
+    private CompletableFuture<byte[]> serveRemoteRequest(byte[] payload) {
+        BinaryReader reader = new BinaryReader(payload).requireVersion("a host request", WIRE_VERSION);
+        return server.serveRequest(host.findReplica(reader.readInt()), HostRequest.read(reader))
+                .thenApply(reply ->
+                        new BinaryWriter().writeOptional(reply.orElse(null)).toByteArray());
+    }
+
+    private CompletableFuture<Optional<HostReply>> sendToNode(String nodeId, int shard, HostRequest request) {
+        long timeoutMillis = request.waitMillis() + ATTEMPT_TIMEOUT_MILLIS;
+        if (nodeId.equals(transport.getLocalNodeId())) {
+            return server.serveRequest(host.findReplica(shard), request)
+                    .copy()
+                    .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS);
+        }
+        MessageType type = switch (request) {
+            case HostRequest.GetRuling _,
+                    HostRequest.GetFeed _,
+                    HostRequest.ExportValues _,
+                    HostRequest.ImportValues _ -> MessageType.HOST_READ;
+            default -> MessageType.HOST_REQUEST;
+        };
+        byte[] payload = new BinaryWriter()
+                .writeByte(WIRE_VERSION)
+                .writeNumber(shard)
+                .writeValue(request)
+                .toByteArray();
+        return transport
+                .request(nodeId, type, payload, Duration.ofMillis(timeoutMillis))
+                .thenApply(bytes -> Optional.ofNullable(new BinaryReader(bytes).readOptional(HostReply::read)));
+    }
+
+    /** One request with its retries. Attempts are sequential. */
+    private final class Call {
+        final CompletableFuture<HostReply> result = new CompletableFuture<>();
+
+        private final int shard;
+        private final HostRequest request;
+        private final long startedAt = System.nanoTime();
+        private boolean mayHaveTakenEffect;
+
+        Call(int shard, HostRequest request) {
+            this.shard = shard;
+            this.request = request;
+        }
+
+        void tryAllReplicas() {
+            Set<String> nodeIds = new LinkedHashSet<>();
+            ReplicatedLog localLog = host.findLog(shard);
+            if (localLog != null) {
+                Optional.ofNullable(
+                                HostQueries.needsPrimary(request) ? localLog.getLeader() : transport.getLocalNodeId())
+                        .ifPresent(nodeIds::add);
+            }
+            Optional.ofNullable(responsiveNodes.get(shard)).ifPresent(nodeIds::add);
+            nodeIds.addAll(cluster.getReplicas(shard));
+            tryNextReplica(nodeIds.iterator());
+        }
+
+        private void tryNextReplica(Iterator<String> nodeIds) {
+            long remainingWaitMillis = request.waitMillis() - getElapsedMillis();
+            if (remainingWaitMillis < -RETRY_TIMEOUT_MILLIS) {
+                result.complete(UNAVAILABLE);
+                return;
+            }
+            if (!nodeIds.hasNext()) {
+                RETRY_DELAY.execute(this::tryAllReplicas);
+                return;
+            }
+            String nodeId = nodeIds.next();
+            sendToNode(nodeId, shard, request.withWaitMillis(Math.clamp(remainingWaitMillis, 0, MAX_POLL_MILLIS)))
+                    .whenComplete((reply, failure) -> {
+                        if (failure != null || reply.equals(Optional.of(UNAVAILABLE))) {
+                            LOG.debug("Node {} did not answer a request to shard {}", nodeId, shard, failure);
+                            mayHaveTakenEffect = true;
+                            tryNextReplica(nodeIds);
+                        } else if (reply.isEmpty()) {
+                            tryNextReplica(nodeIds);
+                        } else if (reply.get().isWaitingForRuling() && remainingWaitMillis > MAX_POLL_MILLIS) {
+                            tryAllReplicas();
+                        } else {
+                            finishCall(nodeId, reply.get());
+                        }
+                    });
+        }
+
+        private void finishCall(String nodeId, HostReply reply) {
+            if (HostQueries.needsPrimary(request) || mayHaveTakenEffect) {
+                responsiveNodes.put(shard, nodeId);
+            }
+            // An earlier attempt of this very call may have opened the question. Only the host's own retry may be told
+            // so.
+            boolean ambiguous = mayHaveTakenEffect
+                    && request instanceof HostRequest.OpenQuestion
+                    && reply.equals(new HostReply.Created(true));
+            result.complete(ambiguous ? UNAVAILABLE : reply);
+        }
+
+        private long getElapsedMillis() {
+            return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedAt);
+        }
+    }
+}

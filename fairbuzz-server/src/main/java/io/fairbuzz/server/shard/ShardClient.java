@@ -1,0 +1,16 @@
+package io.fairbuzz.server.shard;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The host API's access to the shards. Thread-safe; nothing blocks, and no future fails. A future may complete on a
+ * shard or transport thread, so continue any real work on another.
+ */
+public interface ShardClient {
+    CompletableFuture<HostReply> sendRequest(int shard, HostRequest request);
+
+    /** Reads from this node's own store: a ruling page, or {@code UNAVAILABLE} if it lacks the ruling or is recovering. */
+    CompletableFuture<HostReply> readLocalRuling(int shard, HostRequest.GetRuling request);
+}

@@ -1,0 +1,130 @@
+package io.fairbuzz.server.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.server.FatalError;
+import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.replication.ReplicatedLog;
+import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.storage.Directories;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** This node's shard replicas. Thread-safe; starting and stopping block on the disk. */
+public final class ShardHost implements AutoCloseable {
+    private static final Pattern GROUP_ID = Pattern.compile("shard-([0-9]+)");
+
+    /** What a replica holds in memory. */
+    public record Activity(int seatCount, int openQuestionCount) {}
+
+    private final Path directory;
+    private final ClusterView cluster;
+    private final HostedReplica.Services services;
+    private final Map<Integer, HostedReplica> replicas = new ConcurrentHashMap<>();
+
+    /**
+     * Creates a host without replicas.
+     *
+     * @param directory holds one subdirectory for each replica
+     * @param acceptingPlayers whether this node's client port accepts joins; no reconnect grace runs before that
+     */
+    public ShardHost(
+            Path directory,
+            ReplicationService replication,
+            LinkRouter router,
+            ClusterView cluster,
+            BooleanSupplier acceptingPlayers,
+            MeterRegistry registry) {
+        this.directory = directory;
+        this.cluster = cluster;
+        this.services = new HostedReplica.Services(replication, router, new ShardMetrics(registry), acceptingPlayers);
+        Gauge.builder(
+                        "fairbuzz.shard.queue.depth",
+                        () -> replicas.values().stream()
+                                .mapToInt(hosted -> hosted.thread.getQueueDepth())
+                                .sum())
+                .description("Tasks waiting for this node's shard threads")
+                .register(registry);
+    }
+
+    /** Returns the name of the shard's Raft group and of its directory. */
+    public static String getGroupId(int shard) {
+        return "shard-" + shard;
+    }
+
+    /** Does nothing if the replica runs already. See {@link ReplicationService#startGroup} for {@code members}. */
+    public synchronized void startReplica(int shard, List<String> members) {
+        try {
+            if (!replicas.containsKey(shard)) {
+                replicas.put(
+                        shard,
+                        HostedReplica.start(
+                                shard,
+                                directory.resolve(getGroupId(shard)),
+                                members,
+                                cluster.isReadOnly(shard),
+                                services));
+            }
+        } catch (IOException | RuntimeException exception) {
+            FatalError.halt("cannot start the replica of shard " + shard + " in " + directory, exception);
+        }
+    }
+
+    /** {@code deleteData} also applies to a replica that is not running. */
+    public synchronized void stopReplica(int shard, boolean deleteData) throws IOException {
+        HostedReplica hosted = replicas.remove(shard);
+        if (hosted != null) {
+            hosted.close();
+        }
+        if (deleteData) {
+            Directories.deleteRecursively(directory.resolve(getGroupId(shard)));
+        }
+    }
+
+    public Set<Integer> getRunningShards() {
+        return Set.copyOf(replicas.keySet());
+    }
+
+    /** Returns the shards that have a directory, running or not. */
+    public Set<Integer> listStoredShards() throws IOException {
+        return Directories.listFiles(Files.createDirectories(directory)).stream()
+                .map(path -> GROUP_ID.matcher(path.getFileName().toString()))
+                .filter(Matcher::matches)
+                .map(matcher -> Integer.valueOf(matcher.group(1)))
+                .collect(Collectors.toSet());
+    }
+
+    public @Nullable ReplicatedLog findLog(int shard) {
+        HostedReplica hosted = replicas.get(shard);
+        return hosted == null ? null : hosted.getLog();
+    }
+
+    /** Returns zeros if the replica is not running. */
+    public Activity getActivity(int shard) {
+        HostedReplica hosted = replicas.get(shard);
+        return hosted == null ? new Activity(0, 0) : hosted.getActivity();
+    }
+
+    @Nullable
+    HostedReplica findReplica(int shard) {
+        return replicas.get(shard);
+    }
+
+    @Override
+    public synchronized void close() {
+        List.copyOf(replicas.keySet())
+                .forEach(shard -> requireNonNull(replicas.remove(shard)).close());
+    }
+}
