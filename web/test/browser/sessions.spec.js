@@ -1,0 +1,151 @@
+import { setTimeout as sleep } from 'node:timers/promises';
+import { expect } from '@playwright/test';
+import { test } from './support/fixtures.js';
+import { PlayerPage } from './support/player-page.js';
+import { UnmanagedTab } from './support/unmanaged-tab.js';
+
+test('a reload at every stage and a double click leave one answer and no better time', async ({ room, joinPlayer }) => {
+  const [ada, bo] = [await joinPlayer('ada'), await joinPlayer('bo')];
+  await ada.reloadPage();
+  await room.openQuestion();
+  await ada.buzzer.hover();
+  const displayedAtMs = performance.now();
+  await sleep(1000);
+  await ada.reloadPage();
+  const minReactionMs = performance.now() - displayedAtMs;
+  await ada.buzzer.dblclick();
+  await expect(ada.outcome).toContainText('Answer saved');
+
+  await ada.reloadPage();
+  await expect(ada.outcome).toContainText('Answer saved');
+  await expect(ada.buzzer).toBeDisabled();
+  await bo.tapPass();
+  const { ranking } = await room.waitForRuling();
+  await ada.reloadPage();
+
+  await expect(ada.outcome).toContainText('You won!');
+  expect(ranking.map((entry) => entry.reaction_us)).toEqual(ada.getSentReactionsUs());
+  expect(ranking[0].reaction_us).toBeGreaterThan(minReactionMs * 1000);
+});
+
+test('a reload on a link that became slower gives no better time', async ({ room, joinPlayer, startLinkProxy }) => {
+  const link = await startLinkProxy();
+  const ada = await joinPlayer('ada', link.origin);
+  const bo = await joinPlayer('bo');
+  await room.openQuestion();
+  await ada.buzzer.hover();
+  const displayedAtMs = performance.now();
+  link.oneWayDelayMs = 400;
+  await ada.reloadPage();
+  await ada.buzzer.hover();
+  const minReactionMs = performance.now() - displayedAtMs;
+  await ada.buzzer.tap();
+  await expect(ada.outcome).toContainText('Answer saved');
+  await bo.tapPass();
+
+  expect((await room.waitForRuling()).ranking[0].reaction_us).toBeGreaterThan(minReactionMs * 1000);
+});
+
+test('an answer that was lost in transit is delivered after a reload', async ({ room, joinPlayer, startLinkProxy }) => {
+  const link = await startLinkProxy();
+  const ada = await joinPlayer('ada', link.origin);
+  await room.openQuestion();
+  await ada.buzzer.hover();
+  link.isDropping = true;
+  await ada.buzzer.tap();
+  await expect(ada.outcome).toContainText('Sending');
+  await sleep(100);
+  link.isDropping = false;
+  await ada.reloadPage();
+
+  await expect(ada.outcome).toContainText('You won!');
+  expect((await room.waitForRuling()).ranking.map((entry) => entry.reaction_us)).toEqual(ada.getSentReactionsUs());
+});
+
+for (const scope of ['tab', 'device']) {
+  test(`a second ${scope} takes the seat, stops the first and gets no better time`, async ({
+    cluster,
+    room,
+    joinPlayer,
+  }) => {
+    const first = await joinPlayer('ada');
+    await room.openQuestion();
+    await first.buzzer.hover();
+    const displayedAtMs = performance.now();
+    await sleep(1000);
+    const second =
+      scope === 'tab'
+        ? await new PlayerPage(await first.page.context().newPage()).joinRoom(first.page.url())
+        : await joinPlayer('ada', cluster.nodes[1].http_url);
+
+    await expect(first.connection).toHaveText('Playing elsewhere');
+    await expect(first.buzzer).toBeDisabled();
+    const minReactionMs = performance.now() - displayedAtMs;
+    await second.tapBuzzer(100);
+
+    const { ranking } = await room.waitForRuling();
+    expect(ranking).toHaveLength(1);
+    expect(ranking[0].reaction_us).toBeGreaterThan(minReactionMs * 1000);
+    expect(first.socketUrls).toHaveLength(1);
+    expect(first.getSentReactionsUs()).toEqual([]);
+  });
+}
+
+test('a hidden tab is timed from the receipt of the prompt', async ({ browser, room }) => {
+  const tab = await UnmanagedTab.open(browser, await room.createJoinUrl('ada'));
+  await expect.poll(() => tab.getText('connection')).toBe('Connected');
+  await tab.hide();
+  await expect.poll(() => tab.evaluate('document.visibilityState')).toBe('hidden');
+  await room.openQuestion();
+  await expect.poll(() => tab.getText('prompt')).toBe('Prompt 1');
+  const receivedAtMs = performance.now();
+  await sleep(500);
+  await tab.show();
+  await tab.evaluate('new Promise(requestAnimationFrame)');
+  const minReactionMs = performance.now() - receivedAtMs;
+  await tab.pressSpace();
+
+  const { ranking } = await room.waitForRuling();
+  expect(ranking).toHaveLength(1);
+  expect(ranking[0].reaction_us).toBeGreaterThan(minReactionMs * 1000);
+  await tab.close();
+});
+
+test('a frozen tab does not delay the room past its deadline, and catches up', async ({ browser, room }) => {
+  const tab = await UnmanagedTab.open(browser, await room.createJoinUrl('ada'));
+  await expect.poll(() => tab.getText('connection')).toBe('Connected');
+  await tab.hide();
+  await tab.setLifecycleState('frozen');
+  await room.openQuestion({ answer_window_ms: 1000 });
+  const openedAtMs = performance.now();
+  expect((await room.waitForRuling()).ranking).toEqual([]);
+  expect(performance.now() - openedAtMs, 'answer_window_ms + max_link_delay_ms').toBeLessThan(4000);
+  await sleep(4000); // The server marks the player as away.
+
+  await tab.setLifecycleState('active');
+  await tab.show();
+  await expect.poll(() => tab.getText('outcome-detail')).toContain('closed without an answer');
+  await room.openQuestion();
+  await expect.poll(() => tab.getText('prompt')).toBe('Prompt 2');
+  await tab.evaluate('new Promise(requestAnimationFrame)');
+  await tab.pressSpace();
+  expect((await room.waitForRuling()).winner).toBe('ada');
+  await tab.close();
+});
+
+test('wall-clock steps of one hour during a question change no ranking', async ({ room, joinPlayer }) => {
+  const [ada, bo] = [await joinPlayer('ada'), await joinPlayer('bo')];
+  await room.openQuestion();
+  for (const { player, stepMs } of [
+    { player: ada, stepMs: 3_600_000 },
+    { player: bo, stepMs: -3_600_000 },
+  ]) {
+    await player.buzzer.hover();
+    await player.page.evaluate((offsetMs) => {
+      const getEpochMs = Date.now;
+      Date.now = () => getEpochMs() + offsetMs;
+    }, stepMs);
+    await player.tapBuzzer(500);
+  }
+  expect((await room.waitForRuling()).ranking.map((entry) => entry.player_id)).toEqual(['ada', 'bo']);
+});
