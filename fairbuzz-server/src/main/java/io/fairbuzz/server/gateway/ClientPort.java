@@ -1,0 +1,75 @@
+package io.fairbuzz.server.gateway;
+
+import io.fairbuzz.core.gateway.IsolationDetector;
+import io.fairbuzz.server.auth.ClientSecurity;
+import io.fairbuzz.server.shard.LinkRouter;
+import io.micrometer.core.instrument.FunctionTimer;
+import io.netty.channel.epoll.Epoll;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+/** A node's public port: players' WebSockets at {@code /v1/play}, and the host API on every other path. Thread-safe. */
+public final class ClientPort implements AutoCloseable {
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final List<GatewayDriver> drivers;
+    private final SocketServer server;
+
+    private ClientPort(List<GatewayDriver> drivers, SocketServer server) {
+        this.drivers = drivers;
+        this.server = server;
+    }
+
+    /** Starts one gateway for each event loop and binds the port. */
+    public static ClientPort start(
+            ClientPortOptions options, LinkRouter router, ClientSecurity security, EndpointProvider endpoints)
+            throws IOException {
+        List<GatewayDriver> drivers = new CopyOnWriteArrayList<>();
+        IsolationDetector isolation = new IsolationDetector();
+        SocketServer server = new SocketServer(options, HANDSHAKE_TIMEOUT, Epoll.isAvailable(), loop -> {
+            GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, isolation);
+            drivers.add(driver);
+            return driver;
+        });
+        FunctionTimer.builder(
+                        "fairbuzz.gateway.pauses",
+                        drivers,
+                        all -> all.stream()
+                                .mapToLong(GatewayDriver::getPauseCount)
+                                .sum(),
+                        all -> all.stream()
+                                .mapToDouble(driver -> (double) driver.getPausedMicros())
+                                .sum(),
+                        TimeUnit.MICROSECONDS)
+                .register(options.meterRegistry());
+        return new ClientPort(drivers, server);
+    }
+
+    public InetSocketAddress getLocalAddress() {
+        return server.getLocalAddress();
+    }
+
+    public int getPlayerConnectionCount() {
+        return server.getPlayerConnectionCount();
+    }
+
+    /** While {@code draining}, new players, and connected players between questions, get close code 4002. */
+    public void setDraining(boolean draining) {
+        drivers.forEach(driver -> driver.setDraining(draining));
+    }
+
+    /** Starts the search for new primaries without waiting for a timeout. Register it as the transport's disconnect listener. */
+    public void onNodeDisconnected(String nodeId) {
+        drivers.forEach(driver -> driver.onNodeDisconnected(nodeId));
+    }
+
+    /** Ends all connections without a close frame, so players keep their seats and reconnect. */
+    @Override
+    public void close() {
+        server.close();
+    }
+}

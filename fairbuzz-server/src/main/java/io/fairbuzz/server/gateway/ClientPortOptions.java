@@ -1,0 +1,43 @@
+package io.fairbuzz.server.gateway;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.SslContext;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Socket settings of the client port.
+ *
+ * @param maxConnectionCount limit of player and host connections together
+ * @param tlsContext asked for each new connection, so it may return a reloaded certificate; null serves plaintext
+ * @param httpInitializer appends the host API's handlers to a pipeline that already decodes HTTP; they run on the
+ *     players' event loops and must not block
+ */
+public record ClientPortOptions(
+        InetSocketAddress bindAddress,
+        int eventLoopCount,
+        int maxConnectionCount,
+        @Nullable Supplier<SslContext> tlsContext,
+        Consumer<ChannelPipeline> httpInitializer,
+        MeterRegistry meterRegistry) {
+    private static final long MIN_RESERVED_FILE_COUNT = 512;
+
+    /** Heap reserved for each connection: about twice what a player uses on its gateway and its three replicas. */
+    private static final long HEAP_BYTES_PER_CONNECTION = 8192;
+
+    /** Returns the connection count that fits the heap and leaves file descriptors for storage and other nodes. */
+    public static int computeDefaultMaxConnectionCount() {
+        long limit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+            long fileLimit = system.getMaxFileDescriptorCount();
+            long reservedFileCount = Math.min(fileLimit / 2, Math.max(MIN_RESERVED_FILE_COUNT, fileLimit / 25));
+            limit = Math.min(limit, fileLimit - reservedFileCount);
+        }
+        return Math.clamp(limit, 1, Integer.MAX_VALUE);
+    }
+}

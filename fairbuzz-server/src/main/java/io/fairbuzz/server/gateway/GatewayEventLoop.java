@@ -1,0 +1,118 @@
+package io.fairbuzz.server.gateway;
+
+import io.fairbuzz.server.FatalError;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import java.nio.channels.spi.SelectorProvider;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event loop of the client port. One iteration reads every ready socket, runs queued tasks, advances the
+ * {@link PlayerService} and writes for one time slice, so a large fan-out never delays reads by more than that slice.
+ */
+final class GatewayEventLoop extends SingleThreadIoEventLoop {
+    private static final int EPOLL_MAX_EVENT_COUNT = 16_384;
+
+    /** The smallest batch of any JDK selector (kqueue), less the selector's own wake-up event. */
+    private static final int NIO_MAX_EVENT_COUNT = 255;
+
+    private record Timeout(long deadlineMicros, Runnable action) {}
+
+    private final DrainTracker drainTracker;
+    private final WriteScheduler writeScheduler = new WriteScheduler();
+    private final ArrayDeque<Timeout> dueTimeouts = new ArrayDeque<>();
+    private @Nullable PlayerService service;
+    private @Nullable Future<?> tick;
+    private long tickIntervalMicros;
+
+    GatewayEventLoop(IoEventLoopGroup parent, Executor executor, boolean useEpoll) {
+        DrainTracker tracker = new DrainTracker(useEpoll ? EPOLL_MAX_EVENT_COUNT : NIO_MAX_EVENT_COUNT);
+        super(
+                parent,
+                executor,
+                useEpoll
+                        ? EpollIoHandler.newFactory(EPOLL_MAX_EVENT_COUNT, () -> tracker)
+                        : NioIoHandler.newFactory(SelectorProvider.provider(), () -> tracker));
+        this.drainTracker = tracker;
+    }
+
+    static long getNowMicros() {
+        return System.nanoTime() / 1000;
+    }
+
+    /** Must run on this loop, before its first connection. */
+    void setService(PlayerService service) {
+        this.service = service;
+    }
+
+    PlayerService getService() {
+        return Objects.requireNonNull(service);
+    }
+
+    WriteScheduler getWriteScheduler() {
+        return writeScheduler;
+    }
+
+    long getDrainedUntilMicros() {
+        return drainTracker.getDrainedUntilMicros();
+    }
+
+    /** Runs {@code task} on this loop, or drops it during shutdown. Any thread. */
+    void executeUnlessStopped(Runnable task) {
+        try {
+            execute(task);
+        } catch (RejectedExecutionException _) {
+            // The task queue is unbounded, so only a stopped loop rejects.
+        }
+    }
+
+    /**
+     * Runs {@code action} once all input that arrived within {@code delay} has been read. Cancellation has no effect
+     * after {@code delay}, so {@code action} must check that its condition still holds.
+     */
+    Future<?> scheduleTimeout(Duration delay, Runnable action) {
+        return schedule(
+                () -> dueTimeouts.add(new Timeout(getNowMicros(), action)), delay.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    protected int runIo() {
+        try {
+            long drainedUntilMicros = drainTracker.getDrainedUntilMicros();
+            while (!dueTimeouts.isEmpty() && dueTimeouts.getFirst().deadlineMicros() < drainedUntilMicros) {
+                dueTimeouts.removeFirst().action().run();
+            }
+            long intervalMicros = service == null ? 0 : service.advanceTime(getNowMicros(), drainedUntilMicros);
+            if (intervalMicros > 0 && intervalMicros != tickIntervalMicros && !isShuttingDown()) {
+                restartTick(intervalMicros);
+            }
+            // A write may notify the service, which needs another iteration to act on it.
+            boolean hasWritten = writeScheduler.writeSlice();
+            drainTracker.setBlockingAllowed(intervalMicros > 0 && !hasWritten && dueTimeouts.isEmpty());
+            int eventCount = super.runIo();
+            drainTracker.completeIteration();
+            return eventCount;
+        } catch (RuntimeException | Error failure) {
+            FatalError.halt("a client event loop failed", failure);
+            throw failure;
+        }
+    }
+
+    /** A blocked poll cannot be told from a pause, so the interval is also the resolution of arrival times. */
+    private void restartTick(long intervalMicros) {
+        if (tick != null) {
+            tick.cancel(false);
+        }
+        tickIntervalMicros = intervalMicros;
+        tick = scheduleWithFixedDelay(() -> {}, intervalMicros, intervalMicros, TimeUnit.MICROSECONDS);
+    }
+}

@@ -1,0 +1,87 @@
+package io.fairbuzz.server.gateway;
+
+import io.fairbuzz.protocol.player.JsonBuffer;
+import io.fairbuzz.protocol.player.ServerMessage;
+import io.fairbuzz.protocol.player.ServerMessageCodec;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** A queued WebSocket frame. It is encoded when it is written, so a queued prompt or ruling shares its prefix. */
+sealed interface OutboundFrame {
+    int TEXT_OPCODE = 0x1;
+    int CLOSE_OPCODE = 0x8;
+    int PONG_OPCODE = 0xA;
+
+    void appendPayload(JsonBuffer output);
+
+    default int getOpcode() {
+        return TEXT_OPCODE;
+    }
+
+    /** Returns whether a room's progress waits for this frame. */
+    default boolean isUrgent() {
+        return true;
+    }
+
+    record Message(ServerMessage message) implements OutboundFrame {
+        @Override
+        public void appendPayload(JsonBuffer output) {
+            ServerMessageCodec.encode(message, output);
+        }
+
+        @Override
+        public boolean isUrgent() {
+            return message instanceof ServerMessage.Cutoff;
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // The prefix is shared and never modified.
+    record Prompt(byte[] prefix, String stamp, long elapsedMicros, boolean eligible) implements OutboundFrame {
+        @Override
+        public void appendPayload(JsonBuffer output) {
+            ServerMessageCodec.appendPromptSuffix(stamp, elapsedMicros, eligible, output.appendRaw(prefix));
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // The prefix is shared and never modified.
+    record Ruling(byte[] prefix, ServerMessage.Outcome outcome) implements OutboundFrame {
+        @Override
+        public void appendPayload(JsonBuffer output) {
+            ServerMessageCodec.appendRulingSuffix(outcome, output.appendRaw(prefix));
+        }
+    }
+
+    /** The reply to a WebSocket ping control frame. */
+    @SuppressWarnings("ArrayRecordComponent") // The payload is never modified.
+    record ControlPong(byte[] payload) implements OutboundFrame {
+        @Override
+        public void appendPayload(JsonBuffer output) {
+            output.appendRaw(payload);
+        }
+
+        @Override
+        public int getOpcode() {
+            return PONG_OPCODE;
+        }
+
+        @Override
+        public boolean isUrgent() {
+            return false;
+        }
+    }
+
+    /** The last frame of a connection. {@code reason} is at most 123 ASCII characters (RFC 6455, section 5.5). */
+    record Close(int code, String reason) implements OutboundFrame {
+        @Override
+        public void appendPayload(JsonBuffer output) {
+            output.appendRaw(
+                    ByteBuffer.allocate(Short.BYTES).putShort((short) code).array());
+            output.appendRaw(reason.getBytes(StandardCharsets.US_ASCII));
+        }
+
+        @Override
+        public int getOpcode() {
+            return CLOSE_OPCODE;
+        }
+    }
+}

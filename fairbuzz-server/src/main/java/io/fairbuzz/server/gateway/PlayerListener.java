@@ -1,0 +1,12 @@
+package io.fairbuzz.server.gateway;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+
+/** Receives the events of one joined connection, on its event loop and never from inside a send or close call. */
+interface PlayerListener {
+    /** Handles a message other than {@code join} that arrived from {@code earliestMicros} to {@code latestMicros}. */
+    void onMessage(ClientMessage message, long earliestMicros, long latestMicros);
+
+    /** The last call. {@code normalClosure} is true if the client sent close code 1000. */
+    void onClose(boolean normalClosure);
+}

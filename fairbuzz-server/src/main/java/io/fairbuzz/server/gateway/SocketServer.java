@@ -1,0 +1,115 @@
+package io.fairbuzz.server.gateway;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** The listening socket and event loops of the client port. Thread-safe. */
+final class SocketServer implements AutoCloseable {
+    /**
+     * The 16 reads of one readiness event then cover over 900 KB, which is more than the rate limit admits. So one event
+     * empties the socket of a conforming client, as {@link DrainTracker} assumes.
+     */
+    private static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
+            new AdaptiveRecvByteBufAllocator(2048, 2048, 65_536).maxMessagesPerRead(16);
+
+    private final EventLoopGroup eventLoops;
+    private final ConnectionAdmission admission;
+    private final Channel serverChannel;
+
+    /** Binds the port. {@code serviceFactory} runs once on each event loop. */
+    SocketServer(
+            ClientPortOptions options,
+            Duration handshakeTimeout,
+            boolean useEpoll,
+            Function<GatewayEventLoop, PlayerService> serviceFactory)
+            throws IOException {
+        admission = new ConnectionAdmission(options.maxConnectionCount(), options.meterRegistry());
+        eventLoops = createEventLoops(options.eventLoopCount(), useEpoll);
+        for (EventExecutor executor : eventLoops) {
+            GatewayEventLoop loop = (GatewayEventLoop) executor;
+            loop.submit(() -> loop.setService(serviceFactory.apply(loop))).syncUninterruptibly();
+        }
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(useEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_ALLOCATOR)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        initializeConnection(channel, options, handshakeTimeout);
+                    }
+                })
+                .bind(options.bindAddress())
+                .awaitUninterruptibly();
+        serverChannel = binding.channel();
+        if (!binding.isSuccess()) {
+            close();
+            throw new IOException(
+                    "cannot listen on " + options.bindAddress() + ": "
+                            + binding.cause().getMessage(),
+                    binding.cause());
+        }
+    }
+
+    InetSocketAddress getLocalAddress() {
+        return (InetSocketAddress) serverChannel.localAddress();
+    }
+
+    int getPlayerConnectionCount() {
+        return admission.getPlayerCount();
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    private void initializeConnection(Channel channel, ClientPortOptions options, Duration handshakeTimeout) {
+        if (!admission.tryAdmitConnection(channel)) {
+            channel.close();
+            return;
+        }
+        if (options.tlsContext() != null) {
+            SslHandler tlsHandler = options.tlsContext().get().newHandler(channel.alloc());
+            tlsHandler.setHandshakeTimeoutMillis(0); // UpgradeHandler's timeout covers it, and tolerates pauses.
+            channel.pipeline().addLast(tlsHandler);
+        }
+        channel.pipeline()
+                .addLast(
+                        new HttpServerCodec(),
+                        new UpgradeHandler(channel, options.httpInitializer(), admission, handshakeTimeout));
+    }
+
+    private static EventLoopGroup createEventLoops(int count, boolean useEpoll) {
+        // The handler factory is unused: each loop creates its own around its DrainTracker.
+        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("gateway"), NioIoHandler.newFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
+                return new GatewayEventLoop(this, executor, useEpoll);
+            }
+        };
+    }
+}

@@ -1,0 +1,154 @@
+package io.fairbuzz.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.PlayerProtocol;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
+import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/** Turns a request for {@code /v1/play} into a {@link PlayerChannel}, and passes every other request to the host API. */
+final class UpgradeHandler extends ChannelInboundHandlerAdapter {
+    private static final String WEBSOCKET_VERSION = "13";
+    private static final WebSocketDecoderConfig DECODER_CONFIG = WebSocketDecoderConfig.newBuilder()
+            .maxFramePayloadLength(PlayerProtocol.MAX_CLIENT_FRAME_BYTES)
+            .closeOnProtocolViolation(false)
+            .build();
+    private static final String HANDSHAKE_PROBLEM = """
+            {"type":"about:blank","title":"Bad Request","status":400,"code":"invalid_handshake",\
+            "detail":"/v1/play needs a WebSocket handshake with Sec-WebSocket-Version 13"}""";
+
+    private final Consumer<ChannelPipeline> httpInitializer;
+    private final ConnectionAdmission admission;
+    private final Duration handshakeTimeout;
+    private final Future<?> requestTimeout;
+    private boolean hasRequest;
+    private boolean hasHttpHandlers;
+    private boolean rejected;
+
+    /** {@code handshakeTimeout} limits the wait for the first request, and again the wait for the join. */
+    UpgradeHandler(
+            Channel channel,
+            Consumer<ChannelPipeline> httpInitializer,
+            ConnectionAdmission admission,
+            Duration handshakeTimeout) {
+        this.httpInitializer = httpInitializer;
+        this.admission = admission;
+        this.handshakeTimeout = handshakeTimeout;
+        this.requestTimeout = ((GatewayEventLoop) channel.eventLoop()).scheduleTimeout(handshakeTimeout, () -> {
+            if (!hasRequest) {
+                channel.close();
+            }
+        });
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (rejected) {
+            ReferenceCountUtil.release(message);
+            return;
+        }
+        if (message instanceof HttpRequest request) {
+            hasRequest = true;
+            requestTimeout.cancel(false);
+            if (request.decoderResult().isSuccess() && isPlayUri(request.uri())) {
+                upgradeConnection(context, request);
+                return;
+            }
+            if (!hasHttpHandlers) {
+                hasHttpHandlers = true;
+                httpInitializer.accept(context.pipeline());
+            }
+        }
+        context.fireChannelRead(message);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        requestTimeout.cancel(false);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (hasHttpHandlers) {
+            context.fireExceptionCaught(cause);
+        } else {
+            context.close(); // A reset or a failed TLS handshake, which any client can cause.
+        }
+    }
+
+    private static boolean isPlayUri(String uri) {
+        return uri.equals(PlayerProtocol.PATH) || uri.startsWith(PlayerProtocol.PATH + "?");
+    }
+
+    private void upgradeConnection(ChannelHandlerContext context, HttpRequest request) {
+        ChannelPipeline pipeline = context.pipeline();
+        while (pipeline.last() != this) {
+            pipeline.removeLast(); // The host API's handlers, if a proxy reuses its connection.
+        }
+        if (!tryHandshake(context.channel(), request)) {
+            rejectHandshake(context.channel());
+            return;
+        }
+        pipeline.remove(WebSocketFrameEncoder.class); // FrameWriter writes complete frames.
+        PlayerChannel player = new PlayerChannel(context.channel(), handshakeTimeout, admission);
+        pipeline.replace(this, "player", player);
+        if (!admission.tryAdmitPlayer(context.channel())) {
+            player.close(CloseCodes.TRY_NEXT_ENDPOINT, "connection limit reached");
+        }
+    }
+
+    private static boolean tryHandshake(Channel channel, HttpRequest request) {
+        if (!WEBSOCKET_VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+            return false;
+        }
+        DefaultFullHttpRequest fullRequest = new DefaultFullHttpRequest(
+                request.protocolVersion(),
+                request.method(),
+                request.uri(),
+                Unpooled.EMPTY_BUFFER,
+                request.headers(),
+                EmptyHttpHeaders.INSTANCE);
+        try {
+            new WebSocketServerHandshaker13(request.uri(), null, DECODER_CONFIG)
+                    .handshake(channel, fullRequest)
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            return true;
+        } catch (WebSocketHandshakeException _) {
+            return false;
+        }
+    }
+
+    private void rejectHandshake(Channel channel) {
+        rejected = true;
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.BAD_REQUEST, Unpooled.copiedBuffer(HANDSHAKE_PROBLEM, UTF_8));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, "application/problem+json")
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                .set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, WEBSOCKET_VERSION)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());
+        ClosingHandler.writeAndClose(channel, response);
+    }
+}

@@ -1,0 +1,304 @@
+package io.fairbuzz.server.gateway;
+
+import static io.fairbuzz.server.gateway.RawWebSocket.FINAL_CLOSE;
+import static io.fairbuzz.server.gateway.RawWebSocket.FINAL_TEXT;
+import static io.fairbuzz.server.gateway.RawWebSocket.encodeFrame;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.ClientMessageCodec;
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.ServerMessage;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.Epoll;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ParameterizedClass(name = "epoll={0}, tls={1}")
+@CsvSource({"true,false", "true,true", "false,false"})
+@Timeout(60)
+class SocketServerTest {
+    private static final ServerMessage WELCOME = new ServerMessage.Welcome("room", "player", List.of());
+    private static final ClientMessage JOIN = new ClientMessage.Join("token", "session");
+
+    private record Arrival(ClientMessage message, long earliestMicros, long latestMicros) {}
+
+    private final boolean useEpoll;
+    private final boolean useTls;
+    private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Boolean> normalClosures = new LinkedBlockingQueue<>();
+    private final BlockingQueue<PlayerChannel> channels = new LinkedBlockingQueue<>();
+    private final List<RawWebSocket> clients = new ArrayList<>();
+    private SocketServer server;
+    private GatewayEventLoop loop;
+
+    SocketServerTest(boolean useEpoll, boolean useTls) {
+        this.useEpoll = useEpoll && Epoll.isAvailable();
+        this.useTls = useTls;
+    }
+
+    @BeforeEach
+    void startDefaultServer() throws IOException {
+        startServer(1000, Duration.ofSeconds(30));
+    }
+
+    @AfterEach
+    void stopServer() throws IOException {
+        server.close();
+        for (RawWebSocket client : clients) {
+            client.close();
+        }
+    }
+
+    @Test
+    void decodesMessagesUnderRandomFragmentationAndSegmentation() throws Exception {
+        Random random = new Random(7);
+        for (int connectionIndex = 0; connectionIndex < 10; connectionIndex++) {
+            RawWebSocket client = joinPlayer();
+            List<ClientMessage> expected = new ArrayList<>();
+            ByteArrayOutputStream stream = new ByteArrayOutputStream();
+            for (int question = 0; question < 50; question++) {
+                expected.add(new ClientMessage.Answer(question, "s".repeat(random.nextInt(300)), question, "é😀"));
+                byte[] payload = ClientMessageCodec.encode(expected.getLast());
+                int splitIndex = random.nextInt(payload.length + 1);
+                stream.write(encodeFrame(0x01, Arrays.copyOf(payload, splitIndex)));
+                stream.write(encodeFrame(0x8A, new byte[random.nextInt(9)]));
+                stream.write(encodeFrame(0x80, Arrays.copyOfRange(payload, splitIndex, payload.length)));
+            }
+            byte[] bytes = stream.toByteArray();
+            for (int offset = 0; offset < bytes.length; ) {
+                int endIndex = Math.min(bytes.length, offset + 1 + random.nextInt(400));
+                client.sendBytes(Arrays.copyOfRange(bytes, offset, endIndex));
+                offset = endIndex;
+            }
+            for (ClientMessage message : expected) {
+                assertThat(arrivals.take().message()).isEqualTo(message);
+            }
+        }
+    }
+
+    @Test
+    void malformedMessageGetsErrorAndKeepsConnection() throws Exception {
+        RawWebSocket client = joinPlayer();
+        client.sendBytes(encodeFrame(FINAL_TEXT, "{".getBytes(UTF_8)));
+        assertThat(((ServerMessage.FrameError) client.readMessage()).code()).isEqualTo("invalid_json");
+        client.sendBytes(encodeFrame(0x89, new byte[] {42}));
+        RawWebSocket.Frame pong = client.readFrame();
+        assertThat(List.of(pong.firstByte(), (int) pong.payload().get())).containsExactly(0x8A, 42);
+    }
+
+    @Test
+    void limitsMessageSize() throws Exception {
+        joinPlayer().sendBytes(encodeFrame(FINAL_TEXT, createPaddedPass(4096)));
+        assertThat(arrivals.take().message()).isEqualTo(new ClientMessage.Pass(1));
+        for (int byteCount : new int[] {4097, 2_000_000}) {
+            assertCloseCode(CloseCodes.FRAME_TOO_LARGE, encodeFrame(FINAL_TEXT, createPaddedPass(byteCount)));
+        }
+        assertCloseCode(
+                CloseCodes.FRAME_TOO_LARGE, encodeFrame(0x01, createPaddedPass(4096)), encodeFrame(0x80, new byte[] {' '
+                }));
+        assertThat(arrivals).isEmpty();
+    }
+
+    @Test
+    void closesOnProtocolViolation() throws Exception {
+        assertCloseCode(CloseCodes.POLICY_VIOLATION, encodeFrame(0x82, createPaddedPass(30)));
+        assertCloseCode(CloseCodes.POLICY_VIOLATION, encodeFrame(FINAL_TEXT, new byte[] {(byte) 0xC0, (byte) 0x80}));
+        assertCloseCode(CloseCodes.POLICY_VIOLATION, new byte[] {(byte) FINAL_TEXT, 0});
+        assertCloseCode(CloseCodes.POLICY_VIOLATION, RawWebSocket.encodeMessage(JOIN));
+        RawWebSocket client = connectClient().upgradeConnection();
+        client.sendMessage(new ClientMessage.Pass(1));
+        assertThat(client.readCloseCode()).isEqualTo(CloseCodes.POLICY_VIOLATION);
+        assertThat(arrivals).isEmpty();
+    }
+
+    @Test
+    void acceptsPublishedBurstAndClosesOnFlood() throws Exception {
+        byte[][] frames = new byte[2000][];
+        Arrays.fill(frames, RawWebSocket.encodeMessage(new ClientMessage.Pass(1)));
+        assertCloseCode(CloseCodes.POLICY_VIOLATION, frames);
+        assertThat(arrivals.size()).isBetween(200, 1500);
+    }
+
+    @Test
+    void onlyCloseCode1000IsNormalClosure() throws Exception {
+        assertCloseCode(CloseCodes.GOING_AWAY, encodeFrame(FINAL_CLOSE, new byte[0]));
+        joinPlayer().close();
+        assertThat(normalClosures.take()).isFalse();
+        joinPlayer().sendBytes(encodeFrame(FINAL_CLOSE, new byte[] {0x03, (byte) 0xE8}));
+        assertThat(normalClosures.take()).isTrue();
+    }
+
+    @Test
+    void closesSlowConsumerWithoutDelayingOthers() throws Exception {
+        RawWebSocket slowClient = joinPlayer();
+        RawWebSocket fastClient = joinPlayer();
+        ServerMessage message = new ServerMessage.FrameError("padding", "x".repeat(16_000));
+        int messageCount = 0;
+        for (; normalClosures.isEmpty() && messageCount < 1000; messageCount++) {
+            loop.execute(() -> channels.forEach(channel -> channel.sendMessage(message)));
+            assertThat(fastClient.readMessage()).isEqualTo(message);
+        }
+        assertThat(messageCount).isBetween(4, 500);
+        assertThat(slowClient.readCloseCode()).isEqualTo(CloseCodes.POLICY_VIOLATION);
+    }
+
+    @Test
+    void deadlineDuringPauseExpiresOnlyAfterBacklogIsRead() throws Exception {
+        int playerCount = useTls ? 20 : 300;
+        int backlogFrameCount = 10;
+        for (int index = 0; index < playerCount; index++) {
+            joinPlayer();
+        }
+        CompletableFuture<Long> pauseStartMicros = new CompletableFuture<>();
+        CompletableFuture<Long> pauseEndMicros = new CompletableFuture<>();
+        CompletableFuture<Integer> arrivalCountAtExpiry = new CompletableFuture<>();
+        loop.execute(() -> {
+            loop.scheduleTimeout(Duration.ofNanos(1), () -> arrivalCountAtExpiry.complete(arrivals.size()));
+            pauseStartMicros.complete(GatewayEventLoop.getNowMicros());
+            pauseEndMicros.join();
+        });
+        pauseStartMicros.join();
+        for (RawWebSocket client : clients) {
+            client.sendMessage(new ClientMessage.Pass(1));
+        }
+        for (int index = 0; index < backlogFrameCount; index++) {
+            clients.getFirst().sendBytes(encodeFrame(FINAL_TEXT, createPaddedPass(4000)));
+        }
+        pauseEndMicros.complete(GatewayEventLoop.getNowMicros());
+
+        assertThat(arrivalCountAtExpiry.get()).isEqualTo(playerCount + backlogFrameCount);
+        assertThat(arrivals)
+                .allMatch(arrival -> arrival.earliestMicros() <= pauseStartMicros.join()
+                        && arrival.latestMicros() >= pauseEndMicros.join());
+    }
+
+    @Test
+    void closesConnectionsWithoutRequestOrJoin() throws Exception {
+        server.close();
+        startServer(1000, Duration.ofSeconds(1));
+        try (RawWebSocket silentClient = new RawWebSocket(new Socket(), server.getLocalAddress())) {
+            assertThat(connectClient().upgradeConnection().readCloseCode()).isEqualTo(CloseCodes.POLICY_VIOLATION);
+            silentClient.assertEndOfStream();
+        }
+    }
+
+    @Test
+    void fullPortRedirectsPlayersAndServesHttp() throws Exception {
+        server.close();
+        startServer(21, Duration.ofSeconds(30));
+        for (int index = 0; index < 19; index++) {
+            joinPlayer();
+        }
+        assertThat(connectClient().upgradeConnection().readCloseCode()).isEqualTo(CloseCodes.TRY_NEXT_ENDPOINT);
+        assertThat(connectClient().sendRequest("/healthz", "")).startsWith("HTTP/1.1 204");
+        assertThat(server.getPlayerConnectionCount()).isEqualTo(19);
+    }
+
+    @Test
+    void upgradesAfterHttpRequestAndRejectsPlainRequest() throws Exception {
+        RawWebSocket client = connectClient();
+        assertThat(client.sendRequest("/v1/players", "")).startsWith("HTTP/1.1 204");
+        client.upgradeConnection().sendMessage(JOIN);
+        assertThat(client.readMessage()).isEqualTo(WELCOME);
+        assertThat(connectClient().sendRequest("/v1/play", "")).startsWith("HTTP/1.1 400");
+    }
+
+    private void assertCloseCode(int expectedCode, byte[]... frames) throws Exception {
+        RawWebSocket client = joinPlayer();
+        for (byte[] frame : frames) {
+            client.sendBytes(frame);
+        }
+        assertThat(client.readCloseCode()).isEqualTo(expectedCode);
+        assertThat(normalClosures.take()).isFalse();
+    }
+
+    private static byte[] createPaddedPass(int byteCount) {
+        String json = "{\"type\":\"pass\",\"question\":1}";
+        return (json + " ".repeat(byteCount - json.length())).getBytes(UTF_8);
+    }
+
+    private RawWebSocket connectClient() throws IOException {
+        clients.add(new RawWebSocket(useTls ? TestTls.createClientSocket() : new Socket(), server.getLocalAddress()));
+        return clients.getLast();
+    }
+
+    private RawWebSocket joinPlayer() throws Exception {
+        RawWebSocket client = connectClient().upgradeConnection();
+        client.sendMessage(JOIN);
+        assertThat(client.readMessage()).isEqualTo(WELCOME);
+        return client;
+    }
+
+    private void startServer(int maxConnectionCount, Duration handshakeTimeout) throws IOException {
+        ClientPortOptions options = new ClientPortOptions(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                1,
+                maxConnectionCount,
+                useTls ? TestTls::getServerContext : null,
+                SocketServerTest::addHttpHandler,
+                new SimpleMeterRegistry());
+        server = new SocketServer(options, handshakeTimeout, useEpoll, eventLoop -> {
+            loop = eventLoop;
+            return new RecordingService();
+        });
+    }
+
+    private static void addHttpHandler(ChannelPipeline pipeline) {
+        pipeline.addLast(new SimpleChannelInboundHandler<LastHttpContent>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, LastHttpContent content) {
+                context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT));
+            }
+        });
+    }
+
+    private final class RecordingService implements PlayerService, PlayerListener {
+        @Override
+        public PlayerListener acceptJoin(PlayerChannel channel, ClientMessage.Join join) {
+            channels.add(channel);
+            channel.sendMessage(WELCOME);
+            return this;
+        }
+
+        @Override
+        public long advanceTime(long nowMicros, long drainedUntilMicros) {
+            return 5_000;
+        }
+
+        @Override
+        public void onMessage(ClientMessage message, long earliestMicros, long latestMicros) {
+            arrivals.add(new Arrival(message, earliestMicros, latestMicros));
+        }
+
+        @Override
+        public void onClose(boolean normalClosure) {
+            normalClosures.add(normalClosure);
+        }
+    }
+}
