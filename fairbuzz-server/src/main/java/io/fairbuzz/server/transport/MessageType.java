@@ -1,7 +1,5 @@
 package io.fairbuzz.server.transport;
 
-import org.jspecify.annotations.Nullable;
-
 /** Selects the handler of a message between nodes. Codes are part of the wire format and are never reused. */
 public enum MessageType {
     GATEWAY_TO_SHARD(1, false),
@@ -15,14 +13,6 @@ public enum MessageType {
     RAFT_SNAPSHOT(17, true),
     RAFT_RECOVERY(18, false),
     RAFT_OVERRIDE(19, false);
-
-    private static final @Nullable MessageType[] TYPES_BY_CODE = new MessageType[256];
-
-    static {
-        for (MessageType type : values()) {
-            TYPES_BY_CODE[type.code] = type;
-        }
-    }
 
     private final int code;
     private final boolean bulk;
@@ -39,9 +29,5 @@ public enum MessageType {
 
     int getCode() {
         return code;
-    }
-
-    static @Nullable MessageType findByCode(int unsignedByte) {
-        return TYPES_BY_CODE[unsignedByte];
     }
 }

@@ -1,5 +1,7 @@
 package io.fairbuzz.server.transport;
 
+import java.time.Duration;
+
 /** A request between nodes produced no response. */
 public final class TransportException extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -23,6 +25,11 @@ public final class TransportException extends RuntimeException {
     public TransportException(Reason reason, String message) {
         super(message, null, false, false);
         this.reason = reason;
+    }
+
+    static TransportException createTimeout(Destination destination, Duration timeout) {
+        return new TransportException(
+                Reason.TIMEOUT, "no response from " + destination + " within " + timeout.toMillis() + " ms");
     }
 
     public Reason getReason() {

@@ -1,0 +1,119 @@
+package io.fairbuzz.server.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fairbuzz.server.transport.TransportException.Reason;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The accepting end of a connection: receives another node's messages and answers its requests. */
+final class InboundConnection extends Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+    private static final int HANDSHAKE_TIMEOUT_TICKS = 10_000 / TransportLoop.TICK_MILLIS;
+
+    private final TransportLoop bulkLoop;
+    private @Nullable String peerNodeId;
+    private long streamId;
+    private int openRequestCount;
+
+    InboundConnection(TransportLoop loop, TransportLoop bulkLoop, Channel channel, SslContext sslContext) {
+        super(loop, channel, sslContext);
+        this.bulkLoop = bulkLoop;
+    }
+
+    /** Whether this connection and {@code other} were opened for the same ordered stream of messages. */
+    boolean hasSameStream(InboundConnection other) {
+        return streamId != 0 && streamId == other.streamId;
+    }
+
+    @Override
+    void handleFrame(Frame frame) throws IOException {
+        if (peerNodeId == null) {
+            handleHello(frame);
+            return;
+        }
+        switch (frame.kind()) {
+            case Frame.MESSAGE -> loop.handlers.dispatchMessage(peerNodeId, frame);
+            case Frame.REQUEST -> handleRequest(peerNodeId, frame);
+            case Frame.CLOSE -> close(null);
+            default -> throw new ProtocolException("unexpected frame kind=" + frame.kind());
+        }
+    }
+
+    private void handleHello(Frame hello) throws IOException {
+        String nodeId = readPeerNodeId();
+        if (hello.code() != Frame.PROTOCOL_VERSION || hello.kind() > Frame.HELLO_BULK) {
+            LOG.warn("nodeId={} uses protocol version={}, expected {}", nodeId, hello.code(), Frame.PROTOCOL_VERSION);
+            throw new ProtocolException("unsupported protocol version=" + hello.code());
+        }
+        peerNodeId = nodeId;
+        streamId = hello.id();
+        loop.removeInbound(this);
+        if (hello.kind() == Frame.HELLO) {
+            acceptStream();
+            return;
+        }
+        // The client sends nothing until it is accepted, so the channel can change threads.
+        channel.deregister().addListener(_ -> {
+            loop = bulkLoop;
+            bulkLoop.eventLoop.register(channel).addListener(_ -> acceptStream());
+        });
+    }
+
+    private void acceptStream() {
+        if (channel.isActive()) {
+            loop.addInbound(this);
+            writeFrame(new Frame(Frame.KEEPALIVE, 0, 0));
+        }
+    }
+
+    private void handleRequest(String fromNodeId, Frame request) {
+        long requestId = request.id();
+        openRequestCount++;
+        CompletableFuture<byte[]> response = new CompletableFuture<>();
+        response.whenComplete((payload, error) -> loop.execute(() -> {
+            openRequestCount--;
+            writeFrame(
+                    error == null
+                            ? new Frame(Frame.RESPONSE, 0, requestId, payload)
+                            : createErrorFrame(requestId, (TransportException) error));
+        }));
+        loop.handlers.dispatchRequest(fromNodeId, request, response);
+    }
+
+    private static Frame createErrorFrame(long requestId, TransportException error) {
+        int kind = error.getReason() == Reason.NOT_DELIVERED ? Frame.REJECTION : Frame.FAILURE;
+        return new Frame(kind, 0, requestId, String.valueOf(error.getMessage()).getBytes(UTF_8));
+    }
+
+    @Override
+    void handleTick() {
+        if (peerNodeId != null && (ticksSinceRead == 0 || openRequestCount > 0)) {
+            ticksSinceRead = 0;
+            writeFrame(new Frame(Frame.KEEPALIVE, 0, 0));
+        }
+        // A live client closes an idle connection first.
+        int timeoutTicks = HANDSHAKE_TIMEOUT_TICKS + (peerNodeId == null ? 0 : loop.idleTimeoutTicks);
+        if (++ticksSinceRead > timeoutTicks) {
+            close(new SocketTimeoutException("no data for tickCount=" + timeoutTicks));
+        }
+    }
+
+    @Override
+    void handleClose(@Nullable Throwable cause) {
+        loop.removeInbound(this);
+        if (cause != null) {
+            LOG.debug("Connection from nodeId={} at {} closed", peerNodeId, channel.remoteAddress(), cause);
+            if (peerNodeId != null) {
+                loop.reportDisconnect(peerNodeId);
+            }
+        }
+    }
+}

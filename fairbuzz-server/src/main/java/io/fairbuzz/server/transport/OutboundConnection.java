@@ -1,0 +1,193 @@
+package io.fairbuzz.server.transport;
+
+import io.fairbuzz.server.transport.TransportException.Reason;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.unix.Errors;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connecting end of a connection: sends this node's messages and requests to one destination.
+ *
+ * <p>The other end acknowledges traffic once a tick. Without that, the connection is closed and replaced, because TCP's
+ * exponential backoff would keep it stalled long after a partition has healed.
+ */
+final class OutboundConnection extends Connection {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+    private record PendingRequest(CompletableFuture<byte[]> response, Future<?> timeoutTask) {}
+
+    private final Destination destination;
+    private final Map<Long, PendingRequest> pendingRequests = new HashMap<>();
+    private final Queue<Frame> backlog = new ArrayDeque<>();
+    private long backlogBytes;
+    private boolean established;
+    private boolean awaitingAcknowledgement = true;
+
+    OutboundConnection(TransportLoop loop, Destination destination) {
+        super(loop, new EpollSocketChannel(), loop.connector.sslContext());
+        this.destination = destination;
+    }
+
+    void connectAfter(long delayMillis) {
+        channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+        channel.pipeline().addLast(this);
+        loop.eventLoop.register(channel);
+        loop.eventLoop.schedule(this::connect, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void connect() {
+        if (isClosed()) {
+            return;
+        }
+        ChannelPromise connected = channel.newPromise().addListener(result -> {
+            if (result.isSuccess()) {
+                long streamId = destination instanceof Destination.Node ? loop.streamId : 0;
+                writeFrame(new Frame(loop.bulk ? Frame.HELLO_BULK : Frame.HELLO, Frame.PROTOCOL_VERSION, streamId));
+            } else {
+                close(result.cause());
+            }
+        });
+        loop.connector.connect(channel, destination, connected);
+    }
+
+    void sendFrame(Frame frame) {
+        if (!isExpectingData()) {
+            ticksSinceRead = 0;
+        }
+        awaitingAcknowledgement = true;
+        if (established) {
+            writeFrame(frame);
+            return;
+        }
+        backlog.add(frame);
+        backlogBytes += frame.estimateQueuedBytes();
+        if (backlogBytes > MAX_QUEUED_BYTES) {
+            close(new IOException("backlogBytes=" + backlogBytes + " exceeds " + MAX_QUEUED_BYTES));
+        }
+    }
+
+    void sendRequest(Frame request, CompletableFuture<byte[]> response, Duration timeout) {
+        long requestId = request.id();
+        Future<?> timeoutTask = loop.eventLoop.schedule(
+                () -> failRequest(requestId, TransportException.createTimeout(destination, timeout)),
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+        pendingRequests.put(requestId, new PendingRequest(response, timeoutTask));
+        sendFrame(request);
+    }
+
+    @Override
+    void handleFrame(Frame frame) throws IOException {
+        if (!established) {
+            completeHandshake();
+            return;
+        }
+        awaitingAcknowledgement = false;
+        switch (frame.kind()) {
+            case Frame.KEEPALIVE -> {}
+            case Frame.RESPONSE -> {
+                CompletableFuture<byte[]> response = removeRequest(frame.id());
+                if (response != null) {
+                    response.complete(frame.payload());
+                }
+            }
+            case Frame.FAILURE, Frame.REJECTION -> {
+                Reason reason = frame.kind() == Frame.FAILURE ? Reason.HANDLER_FAILED : Reason.NOT_DELIVERED;
+                String message = new String(frame.payload(), StandardCharsets.UTF_8);
+                failRequest(frame.id(), new TransportException(reason, message));
+            }
+            default -> throw new ProtocolException("unexpected frame kind=" + frame.kind());
+        }
+    }
+
+    private void completeHandshake() throws IOException {
+        String peerNodeId = readPeerNodeId();
+        if (destination instanceof Destination.Node node && !node.nodeId().equals(peerNodeId)) {
+            throw new ProtocolException(channel.remoteAddress() + " presented the certificate of nodeId=" + peerNodeId);
+        }
+        established = true;
+        for (Frame frame = backlog.poll(); frame != null; frame = backlog.poll()) {
+            writeFrame(frame);
+        }
+    }
+
+    @Override
+    void handleTick() {
+        ticksSinceRead++;
+        if (isExpectingData()) {
+            if (ticksSinceRead > loop.silenceTimeoutTicks) {
+                close(new SocketTimeoutException(
+                        "no acknowledgement for " + loop.silenceTimeoutTicks * TransportLoop.TICK_MILLIS + " ms"));
+            }
+        } else if (ticksSinceRead > loop.idleTimeoutTicks) {
+            writeFrame(new Frame(Frame.CLOSE, 0, 0));
+            channel.flush();
+            close(null);
+        }
+    }
+
+    private boolean isExpectingData() {
+        return awaitingAcknowledgement || !pendingRequests.isEmpty();
+    }
+
+    @Override
+    void handleClose(@Nullable Throwable cause) {
+        backlog.clear();
+        loop.removeOutbound(destination);
+        if (cause == null) {
+            return;
+        }
+        TransportException error = established
+                ? new TransportException(Reason.DISCONNECTED, "lost the connection to " + destination + ": " + cause)
+                : new TransportException(
+                        isRefusal(cause) ? Reason.CONNECTION_REFUSED : Reason.NOT_DELIVERED,
+                        "cannot connect to " + destination + ": " + cause);
+        loop.reportFailure(destination, error);
+        for (long requestId : List.copyOf(pendingRequests.keySet())) {
+            failRequest(requestId, error);
+        }
+    }
+
+    /** A dying process, or a proxy in front of a dead one, accepts a connection and then resets or closes it. */
+    private static boolean isRefusal(Throwable cause) {
+        return cause instanceof EOFException
+                || cause instanceof ClosedChannelException
+                || cause instanceof Errors.NativeIoException
+                || (cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException));
+    }
+
+    private void failRequest(long requestId, TransportException error) {
+        CompletableFuture<byte[]> response = removeRequest(requestId);
+        if (response != null) {
+            response.completeExceptionally(error);
+        }
+    }
+
+    private @Nullable CompletableFuture<byte[]> removeRequest(long requestId) {
+        PendingRequest request = pendingRequests.remove(requestId);
+        if (request == null) {
+            return null;
+        }
+        request.timeoutTask.cancel(false);
+        return request.response;
+    }
+}

@@ -1,0 +1,62 @@
+package io.fairbuzz.server.transport;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+
+/** Reads and writes certificates and PKCS #8 private keys as PEM files that only their owner can read. */
+final class PemFiles {
+    private PemFiles() {}
+
+    static X509Certificate readCertificate(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+        } catch (CertificateException e) {
+            throw new IOException(file + " is not a PEM certificate: " + e.getMessage(), e);
+        }
+    }
+
+    static PrivateKey readPrivateKey(Path file) throws IOException {
+        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+            if (parser.readObject() instanceof PrivateKeyInfo keyInfo) {
+                return new JcaPEMKeyConverter().getPrivateKey(keyInfo);
+            }
+        }
+        throw new IOException(file + " is not an unencrypted PKCS #8 private key in PEM format");
+    }
+
+    static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
+        writeObject(file, certificate);
+    }
+
+    static void writePrivateKey(Path file, PrivateKey key) throws IOException {
+        writeObject(file, new JcaPKCS8Generator(key, null));
+    }
+
+    private static void writeObject(Path file, Object object) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            writer.writeObject(object);
+        }
+        Path directory = Files.createDirectories(file.toAbsolutePath().getParent());
+        // createTempFile sets mode 0600.
+        Path temporaryFile = Files.createTempFile(directory, "pem", null);
+        Files.writeString(temporaryFile, text.toString(), US_ASCII, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

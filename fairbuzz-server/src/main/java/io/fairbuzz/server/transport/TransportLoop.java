@@ -1,0 +1,198 @@
+package io.fairbuzz.server.transport;
+
+import io.fairbuzz.server.transport.TransportException.Reason;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.netty.channel.ChannelException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One event loop thread and the connections that it owns. Only the send methods and {@link #execute} are thread-safe. */
+final class TransportLoop {
+    static final int TICK_MILLIS = 500;
+
+    private static final Logger LOG = LoggerFactory.getLogger(TransportLoop.class);
+    private static final int RECONNECT_DELAY_MILLIS = 100;
+    private static final long FAILURE_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long MAX_TASK_QUEUE_BYTES = 2L * Connection.MAX_QUEUED_BYTES;
+
+    /** The latest failure for a destination, which delays the next attempt and suppresses repeated log messages. */
+    private record Failure(long timeNanos, long retryDelayMillis) {}
+
+    final EventLoop eventLoop;
+    final boolean bulk;
+    final Connector connector;
+    final HandlerRegistry handlers;
+    final int idleTimeoutTicks;
+    final int silenceTimeoutTicks;
+    final Counter sentBytes;
+    final Counter receivedBytes;
+
+    /** Lets a receiver close this loop's previous connection, whose messages would otherwise arrive out of order. */
+    final long streamId = new SecureRandom().nextLong() | 1;
+
+    private final Map<Destination, OutboundConnection> outboundConnections = new HashMap<>();
+    private final Set<InboundConnection> inboundConnections = new HashSet<>();
+    private final Map<Destination, Failure> recentFailures = new HashMap<>();
+    private final AtomicLong taskQueueBytes = new AtomicLong();
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final Counter disconnects;
+    private volatile boolean closed;
+
+    TransportLoop(
+            boolean bulk, Connector connector, HandlerRegistry handlers, Duration idleTimeout, MeterRegistry meters) {
+        this.bulk = bulk;
+        this.connector = connector;
+        this.handlers = handlers;
+        idleTimeoutTicks = (int) (idleTimeout.toMillis() / TICK_MILLIS);
+        silenceTimeoutTicks = (bulk ? 5_000 : 3_000) / TICK_MILLIS;
+        String trafficClass = bulk ? "bulk" : "priority";
+        Tags tags = Tags.of("class", trafficClass);
+        sentBytes = meters.counter("fairbuzz.transport.sent.bytes", tags);
+        receivedBytes = meters.counter("fairbuzz.transport.received.bytes", tags);
+        disconnects = meters.counter("fairbuzz.transport.disconnects", tags);
+        meters.gauge("fairbuzz.transport.connections", tags, connectionCount);
+        eventLoop = new MultiThreadIoEventLoopGroup(
+                        1, new DefaultThreadFactory("transport-" + trafficClass, true), EpollIoHandler.newFactory())
+                .next();
+        eventLoop.scheduleWithFixedDelay(this::handleTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    void sendMessage(Destination.Node destination, Frame message) {
+        submit(
+                destination,
+                message,
+                connection -> connection.sendFrame(message),
+                _ -> reportDisconnect(destination.nodeId()));
+    }
+
+    void sendRequest(Destination destination, Frame request, CompletableFuture<byte[]> response, Duration timeout) {
+        submit(
+                destination,
+                request,
+                connection -> connection.sendRequest(request, response, timeout),
+                reason -> response.completeExceptionally(
+                        new TransportException(Reason.NOT_DELIVERED, "cannot send to " + destination + ": " + reason)));
+    }
+
+    private void submit(
+            Destination destination, Frame frame, Consumer<OutboundConnection> action, Consumer<String> onRejected) {
+        int frameBytes = frame.estimateQueuedBytes();
+        boolean queued = taskQueueBytes.addAndGet(frameBytes) <= MAX_TASK_QUEUE_BYTES
+                && execute(() -> {
+                    taskQueueBytes.addAndGet(-frameBytes);
+                    try {
+                        action.accept(getOrOpenConnection(destination));
+                    } catch (ChannelException e) {
+                        onRejected.accept(e.toString());
+                    }
+                });
+        if (!queued) {
+            taskQueueBytes.addAndGet(-frameBytes);
+            onRejected.accept("the transport is closed or its queue is full");
+        }
+    }
+
+    private OutboundConnection getOrOpenConnection(Destination destination) {
+        if (closed) {
+            throw new ChannelException("the transport is closed");
+        }
+        OutboundConnection connection = outboundConnections.get(destination);
+        if (connection == null) {
+            connection = new OutboundConnection(this, destination);
+            outboundConnections.put(destination, connection);
+            Failure failure = recentFailures.get(destination);
+            connection.connectAfter(
+                    failure == null
+                            ? 0
+                            : failure.retryDelayMillis
+                                    - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - failure.timeNanos));
+        }
+        return connection;
+    }
+
+    /** Queues {@code task}, or returns false if the loop has stopped. */
+    boolean execute(Runnable task) {
+        try {
+            eventLoop.execute(task);
+            return true;
+        } catch (RejectedExecutionException e) {
+            return false;
+        }
+    }
+
+    void addInbound(InboundConnection connection) {
+        for (InboundConnection previous :
+                inboundConnections.stream().filter(connection::hasSameStream).toList()) {
+            previous.close(new IOException("replaced by a newer connection"));
+        }
+        inboundConnections.add(connection);
+    }
+
+    int getInboundCount() {
+        return inboundConnections.size();
+    }
+
+    void removeInbound(InboundConnection connection) {
+        inboundConnections.remove(connection);
+    }
+
+    void removeOutbound(Destination destination) {
+        outboundConnections.remove(destination);
+    }
+
+    void reportFailure(Destination destination, TransportException error) {
+        long retryDelayMillis = error.getReason() == Reason.DISCONNECTED ? 0 : RECONNECT_DELAY_MILLIS;
+        if (recentFailures.put(destination, new Failure(System.nanoTime(), retryDelayMillis)) == null && !closed) {
+            LOG.info("Node transport: {}", error.getMessage());
+        }
+        if (destination instanceof Destination.Node node) {
+            reportDisconnect(node.nodeId());
+        }
+    }
+
+    void reportDisconnect(String nodeId) {
+        if (!closed) {
+            disconnects.increment();
+            handlers.notifyDisconnect(nodeId);
+        }
+    }
+
+    private void handleTick() {
+        List.copyOf(outboundConnections.values()).forEach(Connection::handleTick);
+        List.copyOf(inboundConnections).forEach(Connection::handleTick);
+        long nowNanos = System.nanoTime();
+        recentFailures.values().removeIf(failure -> nowNanos - failure.timeNanos > FAILURE_RETENTION_NANOS);
+        connectionCount.set(outboundConnections.size() + inboundConnections.size());
+    }
+
+    /** Fails pending requests, closes every connection and waits for the thread to end. */
+    void close() {
+        closed = true;
+        execute(() -> {
+            IOException cause = new IOException("the transport is closed");
+            List.copyOf(outboundConnections.values()).forEach(connection -> connection.close(cause));
+            List.copyOf(inboundConnections).forEach(connection -> connection.close(cause));
+        });
+        eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+}
