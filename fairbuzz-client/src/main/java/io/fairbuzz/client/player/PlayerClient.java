@@ -25,6 +25,7 @@ public final class PlayerClient implements Scheduler, Executor, AutoCloseable {
                     Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
             .next();
     private final WebSocketConnector connector = new WebSocketConnector(eventLoop);
+    private final Scheduler timers = new EventLoopScheduler(eventLoop, this::getTimeMicros);
 
     public WebSocketConnector getConnector() {
         return connector;
@@ -53,7 +54,11 @@ public final class PlayerClient implements Scheduler, Executor, AutoCloseable {
 
     @Override
     public void scheduleAt(long dueMicros, Runnable task) {
-        eventLoop.schedule(task, dueMicros * 1000 - (System.nanoTime() - originNanos), TimeUnit.NANOSECONDS);
+        if (eventLoop.inEventLoop()) {
+            timers.scheduleAt(dueMicros, task);
+        } else {
+            execute(() -> timers.scheduleAt(dueMicros, task));
+        }
     }
 
     @Override

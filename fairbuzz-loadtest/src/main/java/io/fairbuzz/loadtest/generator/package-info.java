@@ -1,0 +1,2 @@
+/** Plays a workload over real sockets. */
+package io.fairbuzz.loadtest.generator;

@@ -1,0 +1,155 @@
+package io.fairbuzz.loadtest.link;
+
+import io.fairbuzz.client.player.Connection;
+import io.fairbuzz.client.player.Scheduler;
+import io.fairbuzz.client.player.WebSocketConnection;
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.ServerMessage;
+import org.jspecify.annotations.Nullable;
+
+/** A connection whose frames are delayed in FIFO order in each direction. Opening it costs two round trips. */
+public final class DelayedConnection implements Connection, Connection.Listener {
+    private final DelayedConnector link;
+    private final Scheduler scheduler;
+    private final Listener session;
+    private @Nullable Connection socket;
+    private long uplinkDueMicros = Long.MIN_VALUE;
+    private long downlinkDueMicros = Long.MIN_VALUE;
+    private long joinDelayMicros;
+    private boolean socketOpen;
+    private boolean closed;
+    private boolean silent;
+
+    DelayedConnection(DelayedConnector link, Listener session) {
+        this.link = link;
+        this.scheduler = link.scheduler();
+        this.session = session;
+    }
+
+    /** Returns the delay injected so far into the connection setup, the join and the welcome. */
+    public long getJoinDelayMicros() {
+        return joinDelayMicros;
+    }
+
+    /** Returns whether the connection has ended, or ends once its frames in flight are delivered. */
+    public boolean isClosed() {
+        return closed && !silent;
+    }
+
+    /** Loses every frame in flight and every later event in both directions. The socket stays open and unread. */
+    public void goSilent() {
+        silent = true;
+        if (socket instanceof WebSocketConnection webSocket) {
+            webSocket.stopReading();
+        }
+    }
+
+    /** Closes the socket without delay, also if the connection is silent. */
+    public void closeSocket(int closeCode) {
+        closed = true;
+        socketOpen = false;
+        if (socket != null) {
+            socket.close(closeCode);
+        }
+    }
+
+    /** One round trip precedes the real connect, so that a refusal costs one. The other follows in onOpen. */
+    void connectTo(String endpoint) {
+        scheduler.scheduleAfter(drawSetupRoundTrip(), () -> {
+            if (!closed && !silent) {
+                socket = link.transport().openConnection(endpoint, this);
+            }
+        });
+    }
+
+    @Override
+    public void sendMessage(ClientMessage message) {
+        long holdMicros = link.observer().getHoldMicros(message);
+        if (holdMicros > 0) {
+            scheduler.scheduleAfter(holdMicros, () -> transmitMessage(message));
+        } else {
+            transmitMessage(message);
+        }
+    }
+
+    @Override
+    public void close(int closeCode) {
+        closed = true;
+        scheduler.scheduleAt(advanceUplink(scheduler.getTimeMicros()), () -> {
+            if (!silent) {
+                if (socketOpen) {
+                    link.observer().onWriteClose(closeCode);
+                }
+                closeSocket(closeCode);
+            }
+        });
+    }
+
+    @Override
+    public void onOpen() {
+        socketOpen = true;
+        downlinkDueMicros = scheduler.getTimeMicros() + drawSetupRoundTrip();
+        scheduler.scheduleAt(downlinkDueMicros, session::onOpen);
+    }
+
+    @Override
+    public void onMessage(ServerMessage message) {
+        if (silent || closed) {
+            return;
+        }
+        long readMicros = scheduler.getTimeMicros();
+        long dueMicros = advanceDownlink(readMicros);
+        if (message instanceof ServerMessage.Welcome) {
+            joinDelayMicros += dueMicros - readMicros;
+        }
+        link.observer().onRead(this, message, dueMicros - readMicros);
+        scheduler.scheduleAt(dueMicros, () -> {
+            if (!silent) {
+                session.onMessage(message);
+            }
+        });
+    }
+
+    @Override
+    public void onClose(int closeCode) {
+        socketOpen = false;
+        closed = true;
+        scheduler.scheduleAt(advanceDownlink(scheduler.getTimeMicros()), () -> {
+            if (!silent) {
+                session.onClose(closeCode);
+            }
+        });
+    }
+
+    private void transmitMessage(ClientMessage message) {
+        long sentMicros = scheduler.getTimeMicros();
+        long delayMicros = advanceUplink(sentMicros) - sentMicros;
+        if (message instanceof ClientMessage.Join) {
+            joinDelayMicros += delayMicros;
+        }
+        scheduler.scheduleAt(sentMicros + delayMicros, () -> {
+            if (socket != null && socketOpen && !silent) {
+                link.observer().onWrite(message, delayMicros);
+                socket.sendMessage(message);
+            }
+        });
+    }
+
+    private long drawSetupRoundTrip() {
+        long rttMicros = 2 * link.delay().drawOneWayMicros(scheduler.getTimeMicros());
+        joinDelayMicros += rttMicros;
+        return rttMicros;
+    }
+
+    private long advanceUplink(long sentMicros) {
+        uplinkDueMicros =
+                Math.max(uplinkDueMicros + 1, sentMicros + link.delay().drawOneWayMicros(sentMicros));
+        return uplinkDueMicros;
+    }
+
+    private long advanceDownlink(long sentMicros) {
+        downlinkDueMicros =
+                Math.max(downlinkDueMicros + 1, sentMicros + link.delay().drawOneWayMicros(sentMicros));
+        return downlinkDueMicros;
+    }
+}

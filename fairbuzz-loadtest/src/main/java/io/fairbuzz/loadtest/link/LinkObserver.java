@@ -1,0 +1,21 @@
+package io.fairbuzz.loadtest.link;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.ServerMessage;
+
+/** Sees frames at the socket end of a link. Each {@code delayMicros} includes the wait behind earlier frames. */
+public interface LinkObserver {
+    /** {@code message} was read, and reaches the session in {@code delayMicros}. */
+    default void onRead(DelayedConnection connection, ServerMessage message, long delayMicros) {}
+
+    /** {@code message} is about to be written, {@code delayMicros} after the session sent it. */
+    default void onWrite(ClientMessage message, long delayMicros) {}
+
+    /** An open socket is about to be closed by the session. */
+    default void onWriteClose(int closeCode) {}
+
+    /** Returns for how long the client withholds {@code message} before it enters the link. */
+    default long getHoldMicros(ClientMessage message) {
+        return 0;
+    }
+}

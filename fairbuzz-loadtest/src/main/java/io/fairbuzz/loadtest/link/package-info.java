@@ -1,0 +1,2 @@
+/** Injected link delay. */
+package io.fairbuzz.loadtest.link;

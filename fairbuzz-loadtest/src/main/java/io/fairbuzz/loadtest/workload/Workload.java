@@ -1,0 +1,58 @@
+package io.fairbuzz.loadtest.workload;
+
+import io.fairbuzz.loadtest.faults.Fault;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A validated workload. {@link WorkloadFile} reads it. Rounds count from 1, and time 0 is the start of round 1. */
+public record Workload(
+        String name,
+        long seed,
+        int roomCount,
+        int playerCount,
+        RoomSizes roomSizes,
+        int roundCount,
+        long roundIntervalMicros,
+        long promptSpreadMicros,
+        QuestionRules question,
+        ReactionDistribution reaction,
+        List<LinkClass> links,
+        double clockDriftPpm,
+        Behaviors behaviors,
+        double churnPerRound,
+        List<JoinEvent> joinEvents,
+        List<LinkEvent> linkEvents,
+        List<Fault> faults) {
+
+    public long getRoundStartMicros(int round) {
+        return (round - 1) * roundIntervalMicros;
+    }
+
+    /** A class of links. With a {@code trace}, {@code rttMicros} and {@code jitterMicros} are 0. */
+    public record LinkClass(
+            String name,
+            double share,
+            long rttMicros,
+            long jitterMicros,
+            @Nullable Handoff handoff,
+            @Nullable RttTrace trace) {}
+
+    /** {@code meanIntervalMicros} is the mean gap from the end of a handoff to the start of the next. */
+    public record Handoff(long meanIntervalMicros, long durationMicros, long rttMicros) {}
+
+    /** Shares of players. The first four are drawn in each round, the others once. */
+    public record Behaviors(
+            double noAnswer,
+            double vanish,
+            double reconnect,
+            double duplicate,
+            double overReport,
+            double underReport,
+            double inflateRtt,
+            double stopReading) {}
+
+    public record JoinEvent(long startMicros, long durationMicros, int playerCount) {}
+
+    public record LinkEvent(
+            long startMicros, long durationMicros, int linkIndex, double share, long rttMicros, boolean disconnect) {}
+}
