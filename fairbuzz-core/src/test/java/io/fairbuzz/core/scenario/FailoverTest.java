@@ -1,0 +1,121 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest {
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection first = shard.joinPlayer(shard.gatewayA, "first");
+    final TestConnection second = shard.joinPlayer(shard.gatewayB, "second");
+
+    @Test
+    void nothingButAPingIsShownBeforeCommitAndGatewaysReplay() {
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        shard.commitsHeld = true;
+        first.sendAnswer(200);
+        first.sendAnswer(200);
+        second.sendAnswer(590);
+        int pingCount = first.pingCount;
+        shard.advanceMillis(495);
+        assertThat(first.frames).endsWith("prompt 1");
+        assertThat(first.pingCount).isGreaterThan(pingCount);
+        shard.failOver();
+        shard.advanceMillis(100);
+        assertThat(first.frames).endsWith("prompt 1", "receipt 200", "receipt 200", "ruling 1 winner=first RANKED");
+        assertThat(second.frames).contains("refusal EXCEEDS_ROUND_TRIP");
+    }
+
+    @Test
+    void playerOfALostGatewayReturnsWithinTheGrace() {
+        shard.openQuestion(1, 600);
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(300);
+        second.sendAnswer(300);
+        shard.advanceMillis(6000);
+        var returned = shard.joinPlayer(shard.gatewayB, "first");
+        returned.sendAnswer(first.prompt, 200);
+        shard.advanceMillis(0);
+        assertThat(second.frames).endsWith("ruling 1 winner=first RANKED");
+    }
+
+    @Test
+    void graceEndsAndTheAbandonedSeatExpires() {
+        shard.gatewayA.paused = true;
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(8500);
+        assertThat(second.frames).endsWith("ruling 1 winner=null NO_ANSWER");
+        shard.advanceMillis(300_000);
+        assertThat(((HostReply.RoomState) shard.runQuery(new HostRequest.GetRoom(ShardFixture.ROOM))).playerCount())
+                .isOne();
+    }
+
+    @Test
+    void deadConnectionOfAHedgedPlayerDoesNotEndTheGrace() {
+        first.silent = true;
+        var hedge = shard.joinPlayer(shard.gatewayB, "first");
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        second.sendAnswer(300);
+        shard.advanceMillis(100);
+        shard.gatewayB.paused = true;
+        shard.failOver();
+        shard.advanceMillis(4000);
+        var returned = shard.joinPlayer(shard.gatewayA, "first");
+        returned.sendAnswer(hedge.prompt, 200);
+        shard.advanceMillis(0);
+        assertThat(returned.frames).endsWith("ruling 1 winner=first RANKED");
+        assertThat(shard.getAnswer(1, "first").judged().evidence().getFlags()).containsExactly("unverified_round_trip");
+    }
+
+    @Test
+    void gatewayCutOffFromThePrimarySendsItsPlayersOn() {
+        shard.gatewayA.partitioned = true;
+        shard.advanceMillis(2100);
+        assertThat(first.frames).endsWith("close PRIMARY_UNREACHABLE");
+        assertThat(second.frames).containsExactly("welcome");
+    }
+
+    @Test
+    void gatewayCutOffFromItsClientsExpiresNobody() {
+        var others = IntStream.range(0, 5)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
+                .toList();
+        shard.openQuestion(1, 600);
+        first.silent = true;
+        others.forEach(connection -> connection.silent = true);
+        shard.advanceMillis(4500);
+        var hedge = shard.joinPlayer(shard.gatewayB, "first");
+        hedge.sendAnswer(first.prompt, 200);
+        shard.advanceMillis(6000);
+        assertThat(hedge.frames).endsWith("receipt 200", "ruling 1 winner=first RANKED");
+    }
+
+    @Test
+    void restartResumesTheQuestionButPromptsNoNewSession() {
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        first.sendAnswer(300);
+        shard.advanceMillis(100);
+        shard.restartFromSnapshot();
+        shard.advanceMillis(300);
+        var reloaded = shard.joinPlayer(shard.gatewayB, "second", "session-2");
+        shard.advanceMillis(4000);
+        assertThat(reloaded.frames).containsExactly("welcome", "ruling 1 winner=first NO_ANSWER");
+    }
+
+    @Test
+    void uncommittedOpeningIsReportedAsUnavailable() {
+        shard.commitsHeld = true;
+        var reply = shard.openQuestion(1, 600);
+        shard.failOver();
+        assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.UNAVAILABLE));
+        assertThat(shard.openQuestion(1, 600)).isCompletedWithValue(new HostReply.Created(false));
+        shard.advanceMillis(100);
+        assertThat(first.frames).containsExactly("welcome", "prompt 1");
+    }
+}

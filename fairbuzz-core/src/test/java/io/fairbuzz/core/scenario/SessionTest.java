@@ -1,0 +1,55 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.model.CloseEvidence;
+import org.junit.jupiter.api.Test;
+
+class SessionTest {
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection original = shard.joinPlayer(shard.gatewayA, "player");
+
+    @Test
+    void newestSessionWinsAndIsToldTheElapsedTime() {
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(1000);
+        var reloaded = shard.joinPlayer(shard.gatewayB, "player", "session-2");
+        assertThat(reloaded.elapsedMicros).isEqualTo(1_000_000);
+        assertThat(original.frames).endsWith("close SESSION_REPLACED");
+        var stale = shard.joinPlayer(shard.gatewayB, "player");
+        assertThat(stale.frames).containsExactly("close SESSION_REPLACED");
+    }
+
+    @Test
+    void fourthConnectionClosesTheOldest() {
+        for (int index = 0; index < 3; index++) {
+            assertThat(original.frames).containsExactly("welcome");
+            shard.joinPlayer(shard.gatewayB, "player");
+        }
+        assertThat(original.frames).endsWith("close TOO_MANY_CONNECTIONS");
+    }
+
+    @Test
+    void welcomeIsFollowedByTheLastRulingThePromptAndTheVerdict() {
+        shard.openQuestion(1, 600);
+        original.session.onPass(1, shard.now, shard.now);
+        shard.advanceMillis(0);
+        var latecomer = shard.joinPlayer(shard.gatewayA, "latecomer");
+        shard.openQuestion(2, 600);
+        shard.advanceMillis(200);
+        original.sendAnswer(200);
+        original.session.onClosed(false);
+        shard.advanceMillis(100);
+        assertThat(shard.joinPlayer(shard.gatewayB, "player").frames)
+                .containsExactly("welcome", "ruling 1 winner=null NO_ANSWER", "prompt 2", "receipt 200");
+        assertThat(latecomer.frames).containsExactly("welcome", "prompt 2");
+    }
+
+    @Test
+    void leavingPlayerIsNotAwaited() {
+        shard.openQuestion(1, 60_000);
+        original.session.onClosed(true);
+        shard.advanceMillis(0);
+        assertThat(shard.getAnswer(1, "player").close().reason()).isEqualTo(CloseEvidence.Reason.PLAYERS_AWAY);
+    }
+}

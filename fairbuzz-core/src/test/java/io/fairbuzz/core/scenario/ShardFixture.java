@@ -1,0 +1,188 @@
+package io.fairbuzz.core.scenario;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.MemoryStore;
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.gateway.Gateway;
+import io.fairbuzz.core.gateway.IsolationDetector;
+import io.fairbuzz.core.gateway.ShardNetwork;
+import io.fairbuzz.core.gateway.StampSigner;
+import io.fairbuzz.core.host.HostQueries;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.primary.ReplicaEnvironment;
+import io.fairbuzz.core.primary.ShardReplica;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** One room on one replica with two gateways, a manual clock and a log whose commits can be held. Every packet passes through its codec. */
+final class ShardFixture implements ReplicaEnvironment {
+    static final String ROOM = "r0-0123456789abcdef";
+
+    final TestGateway gatewayA;
+    final TestGateway gatewayB;
+    long now = 1_000_000_000;
+    boolean commitsHeld;
+    int lateWinnerCount;
+
+    private final Queue<Runnable> packets = new ArrayDeque<>();
+    private final Queue<byte[]> uncommitted = new ArrayDeque<>();
+    private final Archive archive = new Archive(new MemoryStore());
+    private ShardReplica replica = new ShardReplica(this, new ShardState(archive), false);
+    private long term = 1;
+
+    final class TestGateway implements ShardNetwork {
+        final long id;
+        final Gateway core;
+        final Queue<ReplicaPacket> inbox = new ArrayDeque<>();
+        boolean paused;
+        boolean partitioned;
+
+        TestGateway(long id) {
+            this.id = id;
+            core = new Gateway(id, () -> now, new StampSigner(List.of(new byte[32])), this, new IsolationDetector());
+        }
+
+        @Override
+        public List<String> getReplicas(int shard) {
+            return List.of("n1");
+        }
+
+        @Override
+        public void sendPacket(String nodeId, int shard, GatewayPacket packet) {
+            var decoded = GatewayPacket.read(new BinaryReader(packet.encode()));
+            if (!partitioned) {
+                packets.add(() -> replica.receivePacket("gateway", id, decoded));
+            }
+        }
+
+        void runLoop() {
+            while (!paused && !inbox.isEmpty()) {
+                core.receivePacket("n1", 0, inbox.remove());
+            }
+            if (!paused) {
+                core.tick(now, false);
+            }
+        }
+    }
+
+    ShardFixture() {
+        gatewayA = new TestGateway(1);
+        gatewayB = new TestGateway(2);
+        replica.startLeading(term);
+        submitRequest(new HostRequest.CreateRoom(ROOM, new RoomSettings(1_200_000, 3_000_000)));
+        advanceMillis(500);
+    }
+
+    TestConnection joinPlayer(TestGateway gateway, String playerId) {
+        return joinPlayer(gateway, playerId, "session-1");
+    }
+
+    TestConnection joinPlayer(TestGateway gateway, String playerId, String sessionId) {
+        var connection = new TestConnection(this, packets);
+        connection.session = gateway.core.joinPlayer(connection, ROOM, playerId, sessionId);
+        advanceMillis(5);
+        return connection;
+    }
+
+    CompletableFuture<HostReply> openQuestion(int question, long windowMillis) {
+        return openQuestion(
+                question, new QuestionSettings("1", windowMillis * 1000, 100_000, null, null, List.of(), "00"));
+    }
+
+    CompletableFuture<HostReply> openQuestion(int question, QuestionSettings settings) {
+        return submitRequest(new HostRequest.OpenQuestion(ROOM, question, settings));
+    }
+
+    HostReply.AnswerState getAnswer(int question, String playerId) {
+        return (HostReply.AnswerState) runQuery(new HostRequest.GetAnswer(ROOM, question, playerId));
+    }
+
+    HostReply runQuery(HostRequest request) {
+        var reply = new HostQueries(replica.getState(), false)
+                .answerQuery(HostRequest.read(new BinaryReader(request.encode())), "n1");
+        return HostReply.read(new BinaryReader(reply.encode()));
+    }
+
+    /** Starts a new term without the uncommitted entries. */
+    void failOver() {
+        uncommitted.clear();
+        commitsHeld = false;
+        replica.startLeading(++term);
+    }
+
+    void restartFromSnapshot() {
+        replica.getState().saveLiveState();
+        replica = new ShardReplica(this, new ShardState(archive), false);
+        failOver();
+    }
+
+    void advanceMillis(long millis) {
+        deliverPackets();
+        for (long end = now + millis * 1000; now < end; ) {
+            now = Math.min(end, now + 5000);
+            deliverPackets();
+        }
+    }
+
+    private CompletableFuture<HostReply> submitRequest(HostRequest request) {
+        var reply = new CompletableFuture<HostReply>();
+        replica.submitRequest(HostRequest.read(new BinaryReader(request.encode())), reply::complete);
+        deliverPackets();
+        return reply;
+    }
+
+    private void deliverPackets() {
+        for (int hop = 0; hop < 6; hop++) {
+            gatewayA.runLoop();
+            gatewayB.runLoop();
+            while (!packets.isEmpty()) {
+                packets.remove().run();
+            }
+            while (!commitsHeld && !uncommitted.isEmpty()) {
+                replica.applyEntry(term, uncommitted.remove(), false);
+            }
+            replica.flush();
+        }
+    }
+
+    @Override
+    public long readClock() {
+        return now;
+    }
+
+    @Override
+    public void appendEntry(long entryTerm, byte[] entry) {
+        uncommitted.add(entry);
+    }
+
+    @Override
+    public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {
+        var gateway = gatewayId == gatewayA.id ? gatewayA : gatewayB;
+        if (!gateway.partitioned) {
+            gateway.inbox.add(ReplicaPacket.read(new BinaryReader(packet.encode())));
+        }
+    }
+
+    @Override
+    public boolean isAcceptingPlayers() {
+        return true;
+    }
+
+    @Override
+    public String findLeader() {
+        return "n1";
+    }
+
+    @Override
+    public void observeLateWinner() {
+        lateWinnerCount++;
+    }
+}

@@ -1,0 +1,85 @@
+package io.fairbuzz.core.scenario;
+
+import io.fairbuzz.core.gateway.PlayerConnection;
+import io.fairbuzz.core.gateway.PlayerSession;
+import io.fairbuzz.core.gateway.SharedPrompt;
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.model.SharedRuling;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** Records the frames other than pings as text, and answers pings unless it is silent. */
+final class TestConnection implements PlayerConnection {
+    final List<String> frames = new ArrayList<>();
+    PlayerSession session;
+    SharedPrompt prompt;
+    long elapsedMicros;
+    int pingCount;
+    boolean silent;
+
+    private final ShardFixture fixture;
+    private final Queue<Runnable> packets;
+
+    TestConnection(ShardFixture fixture, Queue<Runnable> packets) {
+        this.fixture = fixture;
+        this.packets = packets;
+    }
+
+    void sendAnswer(long reactionMillis) {
+        sendAnswer(prompt, reactionMillis);
+    }
+
+    void sendAnswer(SharedPrompt firstPrompt, long reactionMillis) {
+        session.onAnswer(
+                firstPrompt.question(), firstPrompt.stamp(), reactionMillis * 1000, null, fixture.now, fixture.now);
+    }
+
+    @Override
+    public void sendWelcome() {
+        frames.add("welcome");
+    }
+
+    @Override
+    public void sendPing(int id, int nextMillis) {
+        pingCount++;
+        if (!silent) {
+            packets.add(() -> session.onPong(id, fixture.now, fixture.now));
+        }
+    }
+
+    @Override
+    public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
+        this.prompt = prompt;
+        this.elapsedMicros = elapsedMicros;
+        frames.add("prompt " + prompt.question());
+    }
+
+    @Override
+    public void sendCutoff(int question, long cutoffMicros) {
+        frames.add("cutoff " + cutoffMicros / 1000);
+    }
+
+    @Override
+    public void sendReceipt(int question, long reactionMicros) {
+        frames.add("receipt " + reactionMicros / 1000);
+    }
+
+    @Override
+    public void sendRefusal(int question, RefusalReason reason) {
+        frames.add("refusal " + reason);
+    }
+
+    @Override
+    public void sendRuling(SharedRuling ruling, PlayerOutcome outcome) {
+        frames.add("ruling " + ruling.summary().question() + " winner="
+                + ruling.summary().winner() + " " + outcome.getStatus());
+    }
+
+    @Override
+    public void close(DisconnectReason reason) {
+        frames.add("close " + reason);
+    }
+}
