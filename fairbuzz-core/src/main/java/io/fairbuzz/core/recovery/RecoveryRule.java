@@ -1,0 +1,213 @@
+package io.fairbuzz.core.recovery;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Decides when a replica that has just started may take part in its Raft group. One instance for each start; not
+ * thread-safe.
+ *
+ * <p>The replica's disk may be old or empty, so it may have forgotten votes and acknowledgements. Each of those was part
+ * of a quorum, so the reports of enough members to intersect every quorum reveal the highest term and the best log that
+ * it may have promised. The caller asks {@link #getNodesToAsk} and passes the replies to {@link #evaluateRound},
+ * repeatedly until the replica has caught up.
+ */
+public final class RecoveryRule {
+    /** How far a replica has recovered. */
+    public enum Stage {
+        /** Answers requests for its report and nothing else. */
+        COLLECTING,
+        /** Has adopted {@link #getAdoptedTerm} with its vote spent, and accepts entries. Serves no read. */
+        CATCHING_UP,
+        /** Has applied everything that was committed when it started. */
+        RECOVERED
+    }
+
+    private static final Comparator<ReplicaReport> BY_LOG = Comparator.comparing(ReplicaReport::lastLogPosition);
+
+    private final String localNodeId;
+    private final Set<String> nodesToAsk = new TreeSet<>();
+    private final Set<String> missingNodes = new TreeSet<>();
+    private final Set<String> lostNodes = new TreeSet<>();
+    private Stage stage = Stage.COLLECTING;
+    private long adoptedTerm;
+    private LogPosition minCandidatePosition = LogPosition.EMPTY;
+    private List<String> members;
+
+    public RecoveryRule(String localNodeId, List<String> initialMembers) {
+        this.localNodeId = localNodeId;
+        members = initialMembers;
+        addOtherNodes(nodesToAsk, initialMembers);
+        addOtherNodes(missingNodes, initialMembers);
+    }
+
+    public Stage getStage() {
+        return stage;
+    }
+
+    public List<String> getNodesToAsk() {
+        return List.copyOf(nodesToAsk);
+    }
+
+    /** Returns the nodes whose reports keep the replica in {@link Stage#COLLECTING}. */
+    public List<String> getMissingNodes() {
+        return stage == Stage.COLLECTING ? List.copyOf(missingNodes) : List.of();
+    }
+
+    /** Returns the members according to the best log of the last complete round. */
+    public List<String> getMembers() {
+        return members;
+    }
+
+    /** Returns the term that must be durable, with the vote spent, before the replica handles any Raft message. */
+    public long getAdoptedTerm() {
+        return adoptedTerm;
+    }
+
+    /** Whether the replica may vote for, or itself become, a candidate whose log ends at {@code candidatePosition}. */
+    public boolean canSupportCandidate(LogPosition candidatePosition) {
+        return switch (stage) {
+            case COLLECTING -> false;
+            case CATCHING_UP -> candidatePosition.compareTo(minCandidatePosition) >= 0;
+            case RECOVERED -> true;
+        };
+    }
+
+    /** The replica has applied up to a commit index that a leader confirmed after {@link Stage#COLLECTING} ended. */
+    public void markCaughtUp() {
+        if (stage == Stage.CATCHING_UP) {
+            stage = Stage.RECOVERED;
+        }
+    }
+
+    /** The operator's override: stop waiting for {@code nodeIds}, and lose whatever only they hold. */
+    public void declareLost(Collection<String> nodeIds) {
+        lostNodes.addAll(nodeIds);
+    }
+
+    /**
+     * Evaluates reports that were all requested after this start, and returns whether they suffice.
+     *
+     * <p>A later round can only lower the log position that candidates need. It is as valid as the first round of
+     * another start, and the best log may have ended in entries that a crash has since removed.
+     *
+     * @param earlierVotesExpired whether enough time has passed since the start for any candidacy or leadership to have
+     *     ended that relied on this replica's previous process, unless other members still support it
+     */
+    public boolean evaluateRound(ReplicaReport local, Collection<ReplicaReport> others, boolean earlierVotesExpired) {
+        Map<String, ReplicaReport> reports = new TreeMap<>();
+        others.forEach(report -> reports.put(report.nodeId(), report));
+        reports.put(localNodeId, local);
+        ReplicaReport best = Collections.max(reports.values(), BY_LOG);
+
+        missingNodes.clear();
+        if (best.lastLogPosition().equals(LogPosition.EMPTY)) {
+            requireUnanimousBootstrap(local.initialMembers(), reports);
+        } else {
+            for (List<String> memberSet : listPossibleMemberSets(best, reports.values())) {
+                requireQuorumIntersection(memberSet, reports, earlierVotesExpired);
+            }
+        }
+        requireLeaders(reports);
+        if (!missingNodes.isEmpty()) {
+            return false;
+        }
+        acceptRound(best, reports.values());
+        return true;
+    }
+
+    private void acceptRound(ReplicaReport best, Collection<ReplicaReport> reports) {
+        // A leader that was removing itself may hold the best log, but can no longer be elected to share it.
+        LogPosition position = reports.stream()
+                .filter(report -> best.members().contains(report.nodeId())
+                        || best.oldMembers().contains(report.nodeId()))
+                .map(ReplicaReport::lastLogPosition)
+                .max(Comparator.naturalOrder())
+                .orElse(LogPosition.EMPTY);
+        if (stage == Stage.COLLECTING) {
+            stage = Stage.CATCHING_UP;
+            adoptedTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
+            minCandidatePosition = position;
+        } else if (position.compareTo(minCandidatePosition) < 0) {
+            minCandidatePosition = position;
+        }
+        if (!best.members().isEmpty()) {
+            members = best.members();
+        }
+    }
+
+    /** Empty logs prove that a group is new only if every member has one and agrees on who the members are. */
+    private void requireUnanimousBootstrap(List<String> initialMembers, Map<String, ReplicaReport> reports) {
+        for (String nodeId : initialMembers) {
+            ReplicaReport report = reports.get(nodeId);
+            boolean agrees = report == null
+                    ? lostNodes.contains(nodeId)
+                    : Set.copyOf(report.initialMembers()).equals(Set.copyOf(initialMembers));
+            if (!agrees) {
+                missingNodes.add(nodeId);
+            }
+        }
+    }
+
+    /**
+     * Initial members that no log has heard of may be newer than every reported log, as when removed replicas return
+     * together with a member's empty disk. Without a leader to vouch for the log, they must report as well.
+     */
+    private List<List<String>> listPossibleMemberSets(ReplicaReport best, Collection<ReplicaReport> reports) {
+        List<List<String>> memberSets = new ArrayList<>(List.of(best.members(), best.oldMembers()));
+        if (reports.stream().anyMatch(report -> report.nodeId().equals(report.leader()))) {
+            return memberSets;
+        }
+        Set<String> loggedNodes = new TreeSet<>();
+        List<List<String>> unconfirmedSets = new ArrayList<>(List.of(members));
+        for (ReplicaReport report : reports) {
+            loggedNodes.addAll(report.members());
+            loggedNodes.addAll(report.oldMembers());
+            loggedNodes.addAll(report.pastMembers());
+            unconfirmedSets.add(report.initialMembers());
+        }
+        unconfirmedSets.stream()
+                .filter(memberSet -> !loggedNodes.containsAll(memberSet))
+                .forEach(memberSets::add);
+        return memberSets;
+    }
+
+    /** Requires 2 reports from other nodes for 3 members, and 3 for 5, whether or not this replica is one of them. */
+    private void requireQuorumIntersection(
+            List<String> memberSet, Map<String, ReplicaReport> reports, boolean earlierVotesExpired) {
+        addOtherNodes(nodesToAsk, memberSet);
+        List<String> silentNodes = memberSet.stream()
+                .filter(nodeId -> !reports.containsKey(nodeId))
+                .toList();
+        boolean isMember = memberSet.contains(localNodeId);
+        int quorumSize = memberSet.size() / 2 + 1;
+        boolean intersectsEveryQuorum = silentNodes.size() + (isMember ? 1 : 0) < quorumSize;
+        // A silent member may still be a candidate that holds a vote of this replica's previous process.
+        if (!intersectsEveryQuorum || (isMember && !earlierVotesExpired)) {
+            silentNodes.stream().filter(nodeId -> !lostNodes.contains(nodeId)).forEach(missingNodes::add);
+        }
+    }
+
+    /** A working leader may hold an acknowledgement from the previous process for an entry that no other log has yet. */
+    private void requireLeaders(Map<String, ReplicaReport> reports) {
+        for (ReplicaReport report : reports.values()) {
+            String leader = report.leader();
+            if (leader != null && !reports.containsKey(leader)) {
+                nodesToAsk.add(leader);
+                missingNodes.add(leader);
+            }
+        }
+    }
+
+    private void addOtherNodes(Set<String> target, List<String> nodeIds) {
+        target.addAll(nodeIds);
+        target.remove(localNodeId);
+    }
+}

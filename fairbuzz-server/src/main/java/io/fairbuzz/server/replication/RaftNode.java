@@ -1,0 +1,165 @@
+package io.fairbuzz.server.replication;
+
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.util.Utils;
+import io.fairbuzz.core.recovery.LogPosition;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.invoke.VarHandle;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The library's Raft node, plus the operations that recovery and failover need and its API lacks. This is the only
+ * class that uses private members of the library; it fails to load if a new version renames one.
+ */
+final class RaftNode extends NodeImpl {
+    /** A peer ID holds the node ID in place of a host name, and this unused port. */
+    private static final int PEER_PORT = 1;
+
+    private static final VarHandle CURRENT_TERM;
+    private static final VarHandle VOTED_FOR;
+    private static final VarHandle LAST_LEADER_TIMESTAMP;
+    private static final VarHandle CONFIGURATION;
+    private static final VarHandle LOG_MANAGER;
+    private static final VarHandle META_STORAGE;
+    private static final VarHandle STATE_MACHINE_CALLER;
+    private static final MethodHandle STEP_DOWN;
+
+    static {
+        try {
+            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup());
+            CURRENT_TERM = lookup.findVarHandle(NodeImpl.class, "currTerm", long.class);
+            VOTED_FOR = lookup.findVarHandle(NodeImpl.class, "votedId", PeerId.class);
+            LAST_LEADER_TIMESTAMP = lookup.findVarHandle(NodeImpl.class, "lastLeaderTimestamp", long.class);
+            CONFIGURATION = lookup.findVarHandle(NodeImpl.class, "conf", ConfigurationEntry.class);
+            LOG_MANAGER = lookup.findVarHandle(NodeImpl.class, "logManager", LogManager.class);
+            META_STORAGE = lookup.findVarHandle(NodeImpl.class, "metaStorage", RaftMetaStorage.class);
+            STATE_MACHINE_CALLER = lookup.findVarHandle(NodeImpl.class, "fsmCaller", FSMCaller.class);
+            STEP_DOWN = lookup.findVirtual(
+                    NodeImpl.class,
+                    "stepDown",
+                    MethodType.methodType(void.class, long.class, boolean.class, Status.class));
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this class requires SOFAJRaft 1.4.1", e);
+        }
+    }
+
+    /** A consistent view of the node. Both member lists are empty while the log is. */
+    record RaftState(
+            long term,
+            LogPosition lastLogPosition,
+            long commitIndex,
+            long appliedIndex,
+            List<String> members,
+            List<String> oldMembers,
+            @Nullable String leader) {}
+
+    RaftNode(String groupId, String nodeId) {
+        super(groupId, createPeerId(nodeId));
+    }
+
+    static PeerId createPeerId(String nodeId) {
+        return new PeerId(nodeId, PEER_PORT);
+    }
+
+    static Configuration createConfiguration(List<String> nodeIds) {
+        return new Configuration(
+                nodeIds.stream().distinct().map(RaftNode::createPeerId).toList());
+    }
+
+    static List<String> listNodeIds(Configuration configuration) {
+        return configuration.getPeers().stream().map(PeerId::getIp).toList();
+    }
+
+    static LogPosition getCandidatePosition(RequestVoteRequest request) {
+        return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
+    }
+
+    RaftState readState() {
+        readLock.lock();
+        try {
+            LogId lastLogId = getLogManager().getLastLogId(false);
+            ConfigurationEntry configuration =
+                    lastLogId.getIndex() == 0 ? new ConfigurationEntry() : (ConfigurationEntry) CONFIGURATION.get(this);
+            FSMCaller caller = (FSMCaller) STATE_MACHINE_CALLER.get(this);
+            PeerId leader = getLeaderId();
+            return new RaftState(
+                    getTerm(),
+                    new LogPosition(lastLogId.getTerm(), lastLogId.getIndex()),
+                    caller.getLastCommittedIndex(),
+                    caller.getLastAppliedIndex(),
+                    listNodeIds(configuration.getConf()),
+                    listNodeIds(configuration.getOldConf()),
+                    leader == null ? null : leader.getIp());
+        } finally {
+            readLock.unlock();
+        }
+    }
+
+    /** Durably advances to at least {@code term}, and gives the vote of that term to nobody else. */
+    void adoptTermWithSpentVote(long term) {
+        writeLock.lock();
+        try {
+            // The only member of a group elects itself at once.
+            if (getNodeState() == State.STATE_FOLLOWER) {
+                becomeFollower(Math.max(term, getTerm()), false, "adopted the term of the other members");
+                VOTED_FOR.set(this, getServerId().copy());
+                ((RaftMetaStorage) META_STORAGE.get(this)).setVotedFor(getServerId());
+            }
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    /** Steps down if this node leads in {@code term}, and tells the most advanced follower to start an election. */
+    void endLeadership(long term, String reason) {
+        writeLock.lock();
+        try {
+            if (isLeader(false) && getTerm() == term) {
+                becomeFollower(term, true, reason);
+            }
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    /** Acts as if the election timeout had passed. Pre-vote still requires a quorum to agree that the leader is gone. */
+    void expireLeader() {
+        LAST_LEADER_TIMESTAMP.setVolatile(
+                this, Utils.monotonicMs() - getOptions().getElectionTimeoutMs());
+    }
+
+    /** Whether the disk's queue has room for {@code entryCount} more entries. The library drops entries otherwise. */
+    boolean hasLogCapacity(int entryCount) {
+        return getLogManager().hasAvailableCapacityToAppendEntries(entryCount);
+    }
+
+    private long getTerm() {
+        return (long) CURRENT_TERM.get(this);
+    }
+
+    private LogManager getLogManager() {
+        return (LogManager) LOG_MANAGER.get(this);
+    }
+
+    private void becomeFollower(long term, boolean wakeCandidate, String reason) {
+        try {
+            STEP_DOWN.invoke(this, term, wakeCandidate, new Status(RaftError.EPERM.getNumber(), reason));
+        } catch (Throwable e) {
+            throw new IllegalStateException("groupId=" + getGroupId() + " cannot step down to term=" + term, e);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.fairbuzz.server.replication;
+
+import com.alipay.sofa.jraft.StateMachine;
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.ReadOnlyOption;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The library's settings for one replica. They also carry the request sender to the library's RPC client. */
+final class RaftNodeOptions extends NodeOptions {
+    static final int SNAPSHOT_CHUNK_BYTES = 256 * 1024;
+
+    private static final int SEGMENTS_PER_SNAPSHOT = 4;
+    private static final int MAX_SEGMENT_BYTES = 64 << 20;
+
+    private final RaftRequestSender requestSender;
+    private final int stepDownTimeoutMillis;
+
+    RaftNodeOptions(
+            ReplicationContext context,
+            Path directory,
+            List<String> initialMembers,
+            StateMachine stateMachine,
+            RaftRequestSender requestSender) {
+        this.requestSender = requestSender;
+        ReplicationOptions options = context.options();
+        stepDownTimeoutMillis = options.getStepDownTimeoutMillis();
+        setFsm(stateMachine);
+        // Used only while the log is empty, and then the recovery rule decides whether an election may start.
+        setInitialConf(RaftNode.createConfiguration(initialMembers));
+        setElectionTimeoutMs(options.electionTimeoutMillis());
+        setRaftMetaUri(directory.resolve("vote").toString());
+        setSnapshotUri(directory.resolve("snapshots").toString());
+        setSnapshotIntervalSecs(0);
+        setCatchupMargin(64);
+        // A broken connection ends the request sooner.
+        setRpcInstallSnapshotTimeout((int) TimeUnit.DAYS.toMillis(1));
+        setRaftOptions(createRaftOptions());
+        int segmentBytes = Math.clamp(options.snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT, 1, MAX_SEGMENT_BYTES);
+        setServiceFactory(new DefaultJRaftServiceFactory() {
+            @Override
+            public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+                return new SegmentedLogStorage(
+                        directory.resolve("log"), segmentBytes, context.meters(), context.onFatalError());
+            }
+        });
+    }
+
+    private static RaftOptions createRaftOptions() {
+        RaftOptions options = new RaftOptions();
+        options.setSyncMeta(true);
+        options.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
+        options.setElectionHeartbeatFactor(5);
+        options.setDisruptorBufferSize(4 * ReplicatedLog.MAX_PENDING_ENTRIES);
+        // Together these bound the entries that a catching-up follower's heartbeats can queue behind.
+        options.setMaxBodySize(256 * 1024);
+        options.setMaxReplicatorInflightMsgs(8);
+        options.setMaxAppendBufferSize(ReplicatedLog.MAX_ENTRY_BYTES);
+        return options;
+    }
+
+    RaftRequestSender getRequestSender() {
+        return requestSender;
+    }
+
+    @Override
+    public int getLeaderLeaseTimeoutMs() {
+        return stepDownTimeoutMillis;
+    }
+}

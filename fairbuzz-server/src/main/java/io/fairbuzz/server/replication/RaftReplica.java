@@ -1,0 +1,167 @@
+package io.fairbuzz.server.replication;
+
+import com.google.protobuf.Message;
+import io.fairbuzz.core.recovery.RecoveryRule.Stage;
+import io.fairbuzz.core.recovery.ReplicaReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles one replica from the library's Raft node and the components around it. */
+final class RaftReplica implements ReplicatedLog {
+    private final RaftNode node;
+    private final RaftNodeOptions nodeOptions;
+    /** Runs everything that may wait for the node's lock. {@link RaftRequestHandler} bounds its queue. */
+    private final ThreadPoolExecutor executor;
+
+    private final ReadConfirmer readConfirmer;
+    private final ReplicaRecovery recovery;
+    private final StateMachineDriver driver;
+    private final RaftRequestHandler requestHandler;
+    private final GroupAdministrator administrator;
+    private final LeaderCrashDetector crashDetector;
+    private final Consumer<RaftReplica> onClose;
+
+    RaftReplica(
+            ReplicationContext context,
+            String groupId,
+            Path directory,
+            List<String> initialMembers,
+            ReplicatedStateMachine stateMachine,
+            Consumer<RaftReplica> onClose)
+            throws IOException {
+        this.onClose = onClose;
+        node = new RaftNode(groupId, context.transport().getLocalNodeId());
+        executor = new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name("raft-" + groupId).factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        readConfirmer =
+                new ReadConfirmer(node, Duration.ofMillis(context.options().getStepDownTimeoutMillis()));
+        MemberHistory history = new MemberHistory(directory.resolve("members-v1"));
+        recovery = new ReplicaRecovery(node, context, initialMembers, history, readConfirmer, executor);
+        RaftRequestSender requestSender = new RaftRequestSender(groupId, context, recovery, executor);
+        driver = new StateMachineDriver(node, stateMachine, context, recovery, requestSender, executor);
+        requestHandler = new RaftRequestHandler(node, context, recovery, executor);
+        administrator = new GroupAdministrator(node, context, driver, executor);
+        crashDetector = new LeaderCrashDetector(node, context.transport(), executor);
+        nodeOptions = new RaftNodeOptions(context, directory, initialMembers, driver, requestSender);
+    }
+
+    void start() throws IOException {
+        if (!node.init(nodeOptions)) {
+            throw new IOException("its log, vote or snapshot is unreadable or incomplete");
+        }
+        recovery.start();
+    }
+
+    void handleRequest(Message request, Consumer<Message> respond) {
+        requestHandler.handleRequest(request, respond);
+    }
+
+    CompletableFuture<ReplicaReport> createReport() {
+        return CompletableFuture.supplyAsync(recovery::createReport, executor);
+    }
+
+    CompletableFuture<String> declareLost(List<String> lostNodes) {
+        return recovery.declareLost(lostNodes);
+    }
+
+    void handleDisconnect(String nodeId) {
+        if (nodeId.equals(getLeader())) {
+            crashDetector.handleLeaderDisconnect(nodeId);
+        }
+    }
+
+    @Override
+    public void append(long term, byte[] data) {
+        if (data.length == 0 || data.length > MAX_ENTRY_BYTES) {
+            throw new IllegalArgumentException(
+                    "entry of byteCount=" + data.length + " is outside 1.." + MAX_ENTRY_BYTES);
+        }
+        Leadership leadership = driver.getLeadership();
+        if (leadership != null && leadership.getTerm() == term) {
+            leadership.appendEntry(data);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmRead() {
+        return isRecovering()
+                ? CompletableFuture.failedFuture(
+                        new ReplicationException("groupId=" + node.getGroupId() + " is recovering on this node"))
+                : readConfirmer.confirmRead();
+    }
+
+    @Override
+    public @Nullable String getLeader() {
+        return driver.getLeader();
+    }
+
+    @Override
+    public boolean isRecovering() {
+        return recovery.getStage() != Stage.RECOVERED;
+    }
+
+    @Override
+    public ReplicaStatus getStatus() {
+        RaftNode.RaftState state = node.readState();
+        return new ReplicaStatus(
+                node.getGroupId(),
+                getLeader(),
+                state.term(),
+                state.lastLogPosition().index(),
+                state.commitIndex(),
+                state.appliedIndex(),
+                state.members(),
+                isRecovering(),
+                recovery.getMissingNodes());
+    }
+
+    @Override
+    public CompletableFuture<Void> changeMembers(List<String> members) {
+        return administrator.changeMembers(List.copyOf(members));
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(String nodeId) {
+        return administrator.transferLeadership(nodeId);
+    }
+
+    @Override
+    public CompletableFuture<Void> takeSnapshot() {
+        StatusFuture saved = new StatusFuture(node.getGroupId(), "save a snapshot");
+        node.snapshot(saved);
+        return saved;
+    }
+
+    /** A leader tells its most advanced follower to start an election at once. */
+    @Override
+    public void close() {
+        onClose.accept(this);
+        Leadership leadership = driver.getLeadership();
+        if (leadership != null) {
+            leadership.refuseFurtherEntries();
+        }
+        node.shutdown();
+        try {
+            node.join();
+            executor.shutdown();
+            executor.awaitTermination(1, TimeUnit.MINUTES);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        administrator.close();
+    }
+}

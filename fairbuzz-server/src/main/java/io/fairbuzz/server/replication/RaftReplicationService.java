@@ -1,0 +1,151 @@
+package io.fairbuzz.server.replication;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.util.Utils;
+import io.fairbuzz.server.FatalError;
+import io.fairbuzz.server.transport.MessageType;
+import io.fairbuzz.server.transport.NodeTransport;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Hosts SOFAJRaft replicas and routes the node transport's Raft traffic to them. */
+public final class RaftReplicationService implements ReplicationService {
+    // The library reads these properties when its classes are initialized.
+    static {
+        // Sizes the cached thread pools' idle threads, which would otherwise grow with the machine's cores.
+        System.setProperty("jraft.available_processors", "1");
+        // These pools have no queue, and a rejected task would stall a replica.
+        for (String pool : List.of("closure", "internal.closure", "rpc.closure")) {
+            System.setProperty("jraft." + pool + ".threadpool.size.max", "4096");
+        }
+        // The buffer for a snapshot chunk grows by this much at a time, with a copy each time. The default is 1 KB.
+        System.setProperty("jraft.byte_buf.size", String.valueOf(RaftNodeOptions.SNAPSHOT_CHUNK_BYTES));
+    }
+
+    private final ReplicationContext context;
+    private final Map<String, RaftReplica> replicas = new ConcurrentHashMap<>();
+    /** Includes the groups that are still starting. */
+    private final Set<String> groupIds = ConcurrentHashMap.newKeySet();
+
+    public RaftReplicationService(NodeTransport transport, ReplicationOptions options, MeterRegistry meters) {
+        this(transport, options, meters, FatalError::halt);
+    }
+
+    RaftReplicationService(
+            NodeTransport transport,
+            ReplicationOptions options,
+            MeterRegistry meters,
+            BiConsumer<String, Throwable> onFatalError) {
+        context = new ReplicationContext(
+                transport,
+                options,
+                meters,
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().daemon().name("raft-snapshot-", 0).factory()),
+                new CopyThrottle(options.snapshotCopyBytesPerSecond()),
+                new CopyThrottle(options.snapshotCopyBytesPerSecond()),
+                onFatalError);
+        // The library refuses to start a node unless some RPC server has registered its address.
+        NodeManager.getInstance()
+                .addAddress(RaftNode.createPeerId(transport.getLocalNodeId()).getEndpoint());
+        transport.registerRequestHandler(MessageType.RAFT, (_, payload) -> handleRaftRequest(payload));
+        transport.registerRequestHandler(MessageType.RAFT_SNAPSHOT, (_, payload) -> handleRaftRequest(payload));
+        transport.registerRequestHandler(MessageType.RAFT_RECOVERY, (_, payload) -> handleReportRequest(payload));
+        transport.registerRequestHandler(MessageType.RAFT_OVERRIDE, (_, payload) -> handleOverride(payload));
+        transport.addDisconnectListener(
+                nodeId -> replicas.values().forEach(replica -> replica.handleDisconnect(nodeId)));
+        registerGauge("replicas", _ -> true);
+        registerGauge("replicas.leading", replica -> transport.getLocalNodeId().equals(replica.getLeader()));
+        registerGauge("replicas.leaderless", replica -> replica.getLeader() == null);
+        registerGauge("replicas.recovering", RaftReplica::isRecovering);
+    }
+
+    private void registerGauge(String name, Predicate<RaftReplica> isCounted) {
+        Gauge.builder(
+                        "fairbuzz.replication." + name,
+                        () -> replicas.values().stream().filter(isCounted).count())
+                .register(context.meters());
+    }
+
+    @Override
+    public ReplicatedLog startGroup(
+            String groupId, Path directory, List<String> initialMembers, ReplicatedStateMachine stateMachine) {
+        Utils.verifyGroupId(groupId);
+        if (!groupIds.add(groupId)) {
+            throw new IllegalStateException("groupId=" + groupId + " is already running on this node");
+        }
+        try {
+            Path realDirectory = DurableFiles.createDirectories(directory);
+            RaftReplica replica = new RaftReplica(
+                    context, groupId, realDirectory, List.copyOf(initialMembers), stateMachine, closed -> {
+                        if (replicas.remove(groupId, closed)) {
+                            groupIds.remove(groupId);
+                        }
+                    });
+            replica.start();
+            DurableFiles.sync(realDirectory);
+            replicas.put(groupId, replica);
+            return replica;
+        } catch (IOException | RuntimeException e) {
+            String message = "groupId=" + groupId + " cannot start in " + directory + ": " + e.getMessage();
+            context.onFatalError().accept(message, e);
+            throw new IllegalStateException(message, e);
+        }
+    }
+
+    private CompletableFuture<byte[]> handleRaftRequest(byte[] payload) {
+        RaftRpc request = RaftRpc.decode(payload);
+        String groupId = request.groupId();
+        CompletableFuture<byte[]> response = new CompletableFuture<>();
+        getReplica(groupId)
+                .handleRequest(request.message(), message -> response.complete(new RaftRpc(groupId, message).encode()));
+        return response;
+    }
+
+    private CompletableFuture<byte[]> handleReportRequest(byte[] payload) {
+        return getReplica(RecoveryMessages.decode(payload, String.class))
+                .createReport()
+                .thenApply(RecoveryMessages::encode);
+    }
+
+    private CompletableFuture<byte[]> handleOverride(byte[] payload) {
+        RecoveryOverride override = RecoveryMessages.decode(payload, RecoveryOverride.class);
+        if (override.lostNodes().contains(context.transport().getLocalNodeId())) {
+            throw new ReplicationException("node " + context.transport().getLocalNodeId() + " is running");
+        }
+        String groupId = override.groupId();
+        List<CompletableFuture<String>> outcomes = (groupId == null
+                        ? replicas.values().stream()
+                        : Stream.of(getReplica(groupId)))
+                .map(replica -> replica.declareLost(override.lostNodes()))
+                .toList();
+        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> RecoveryMessages.encode(
+                        outcomes.stream().map(CompletableFuture::join).sorted().toList()));
+    }
+
+    private RaftReplica getReplica(String groupId) {
+        RaftReplica replica = replicas.get(groupId);
+        if (replica == null) {
+            throw new ReplicationException(
+                    "nodeId=" + context.transport().getLocalNodeId() + " has no replica of groupId=" + groupId);
+        }
+        return replica;
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(replicas.values()).forEach(RaftReplica::close);
+    }
+}

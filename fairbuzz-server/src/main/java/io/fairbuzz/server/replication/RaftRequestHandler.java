@@ -1,0 +1,126 @@
+package io.fairbuzz.server.replication;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+import io.fairbuzz.core.recovery.RecoveryRule.Stage;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Passes other nodes' Raft requests to one replica, as far as the recovery rule allows. */
+final class RaftRequestHandler {
+    static final RequestVoteResponse VOTE_REFUSAL =
+            RequestVoteResponse.newBuilder().setTerm(0).setGranted(false).build();
+
+    private static final Logger LOG = LoggerFactory.getLogger(RaftRequestHandler.class);
+    private static final int MAX_QUEUED_TASKS = 1024;
+    private static final ErrorResponse RECOVERING = RaftRpc.createError(RaftError.EBUSY, "the replica is recovering");
+
+    private final RaftNode node;
+    private final ReplicationContext context;
+    private final ReplicaRecovery recovery;
+    private final ThreadPoolExecutor replicaExecutor;
+
+    RaftRequestHandler(
+            RaftNode node, ReplicationContext context, ReplicaRecovery recovery, ThreadPoolExecutor replicaExecutor) {
+        this.node = node;
+        this.context = context;
+        this.recovery = recovery;
+        this.replicaExecutor = replicaExecutor;
+    }
+
+    /** Called on a transport thread, which must not wait for the node's lock: an election holds it during an fsync. */
+    void handleRequest(Message request, Consumer<Message> respond) {
+        if (recovery.getStage() == Stage.COLLECTING) {
+            respond.accept(RECOVERING);
+            return;
+        }
+        if (replicaExecutor.getQueue().size() >= MAX_QUEUED_TASKS) {
+            respond.accept(RaftRpc.createError(RaftError.EBUSY, "the replica's queue is full"));
+            return;
+        }
+        Runnable task = () -> processRequest(request, respond);
+        switch (request) {
+            case GetFileRequest _ ->
+                context.uploadThrottle()
+                        .scheduleChunk(() -> context.blockingExecutor().execute(task));
+            case InstallSnapshotRequest _ -> context.blockingExecutor().execute(task);
+            default -> replicaExecutor.execute(task);
+        }
+    }
+
+    private void processRequest(Message request, Consumer<Message> respond) {
+        try {
+            Message response = callNode(request, new RpcRequestClosure(null) {
+                @Override
+                public void sendResponse(Message message) {
+                    respond.accept(message);
+                }
+            });
+            if (response != null) {
+                respond.accept(response);
+            }
+        } catch (RuntimeException e) {
+            LOG.warn(
+                    "groupId={} failed to handle {}",
+                    node.getGroupId(),
+                    request.getClass().getSimpleName(),
+                    e);
+            respond.accept(RaftRpc.createError(RaftError.EINTERNAL, e.toString()));
+        }
+    }
+
+    /** Returns null if the node responds through {@code closure}. */
+    private @Nullable Message callNode(Message request, RpcRequestClosure closure) {
+        return switch (request) {
+            case AppendEntriesRequest append -> node.handleAppendEntriesRequest(append, closure);
+            case RequestVoteRequest vote
+            when !recovery.canSupportCandidate(RaftNode.getCandidatePosition(vote)) -> VOTE_REFUSAL;
+            case RequestVoteRequest vote ->
+                vote.getPreVote() ? node.handlePreVoteRequest(vote) : node.handleRequestVoteRequest(vote);
+            case TimeoutNowRequest timeoutNow ->
+                recovery.canSupportCandidate(node.readState().lastLogPosition())
+                        ? node.handleTimeoutNowRequest(timeoutNow, closure)
+                        : RECOVERING;
+            case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, closure);
+            case GetFileRequest getFile -> readSnapshotChunk(getFile, closure);
+            case ReadIndexRequest readIndex -> {
+                node.handleReadIndexRequest(readIndex, new RpcResponseClosureAdapter<>() {
+                    @Override
+                    public void run(Status status) {
+                        closure.sendResponse(
+                                status.isOk()
+                                        ? getResponse()
+                                        : RaftRpc.createError(RaftError.EPERM, status.toString()));
+                    }
+                });
+                yield null;
+            }
+            default ->
+                RaftRpc.createError(
+                        RaftError.EINVAL, "not a request: " + request.getClass().getSimpleName());
+        };
+    }
+
+    /** The receiver would take an I/O error of this node for one of its own disk, and stop. */
+    private static Message readSnapshotChunk(GetFileRequest request, RpcRequestClosure closure) {
+        Message response = FileService.getInstance().handleGetFile(request, closure);
+        return response instanceof ErrorResponse error
+                ? RaftRpc.createError(RaftError.ENOENT, error.getErrorMsg())
+                : response;
+    }
+}

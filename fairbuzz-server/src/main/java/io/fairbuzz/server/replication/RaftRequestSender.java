@@ -1,0 +1,64 @@
+package io.fairbuzz.server.replication;
+
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.protobuf.Message;
+import io.fairbuzz.server.transport.MessageType;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Sends one replica's Raft requests through the node transport. Thread-safe, and never calls back inline. */
+final class RaftRequestSender {
+    private final String groupId;
+    private final ReplicationContext context;
+    private final ReplicaRecovery recovery;
+    private final Executor replicaExecutor;
+    private final AtomicInteger snapshotInstallCount = new AtomicInteger();
+
+    RaftRequestSender(String groupId, ReplicationContext context, ReplicaRecovery recovery, Executor replicaExecutor) {
+        this.groupId = groupId;
+        this.context = context;
+        this.recovery = recovery;
+        this.replicaExecutor = replicaExecutor;
+    }
+
+    /** Whether a follower is copying this replica's snapshot, and will need the entries after it. */
+    boolean isInstallingSnapshot() {
+        return snapshotInstallCount.get() > 0;
+    }
+
+    void sendRequest(String nodeId, Message request, long timeoutMillis, InvokeCallback callback) {
+        // The library's timeouts for votes and heartbeats are too short for a slow disk or link.
+        Duration timeout =
+                Duration.ofMillis(Math.max(timeoutMillis, context.options().getVoteLifetimeMillis()));
+        switch (request) {
+            case RequestVoteRequest vote
+            when !recovery.canSupportCandidate(RaftNode.getCandidatePosition(vote)) ->
+                replicaExecutor.execute(() -> callback.complete(RaftRequestHandler.VOTE_REFUSAL, null));
+            case GetFileRequest _ ->
+                context.downloadThrottle()
+                        .scheduleChunk(() -> transmitRequest(nodeId, MessageType.RAFT_SNAPSHOT, request, timeout)
+                                .whenCompleteAsync(callback::complete, context.blockingExecutor()));
+            case InstallSnapshotRequest _ -> {
+                snapshotInstallCount.incrementAndGet();
+                transmitRequest(nodeId, MessageType.RAFT, request, timeout)
+                        .whenComplete((_, _) -> snapshotInstallCount.decrementAndGet())
+                        .whenCompleteAsync(callback::complete, replicaExecutor);
+            }
+            default ->
+                transmitRequest(nodeId, MessageType.RAFT, request, timeout)
+                        .whenCompleteAsync(callback::complete, replicaExecutor);
+        }
+    }
+
+    private CompletableFuture<Message> transmitRequest(
+            String nodeId, MessageType type, Message request, Duration timeout) {
+        return context.transport()
+                .request(nodeId, type, new RaftRpc(groupId, request).encode(), timeout)
+                .thenApply(payload -> RaftRpc.decode(payload).message());
+    }
+}

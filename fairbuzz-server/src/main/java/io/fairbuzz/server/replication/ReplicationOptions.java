@@ -1,0 +1,24 @@
+package io.fairbuzz.server.replication;
+
+/**
+ * Settings of this node's replicas.
+ *
+ * @param electionTimeoutMillis how long a leader may be silent before an election; heartbeats take a fifth of it
+ * @param snapshotLogBytes the growth of a log after which its replica saves a snapshot; the log holds up to twice this
+ * @param snapshotCopyBytesPerSecond this node's limit for sending snapshots, and also for receiving them
+ */
+public record ReplicationOptions(int electionTimeoutMillis, long snapshotLogBytes, long snapshotCopyBytesPerSecond) {
+    public static ReplicationOptions createDefault() {
+        return new ReplicationOptions(750, 8 << 20, 32 << 20);
+    }
+
+    /** A leader that no quorum has answered for this long steps down. No read relies on it. */
+    int getStepDownTimeoutMillis() {
+        return 2 * electionTimeoutMillis;
+    }
+
+    /** The longest that a vote or a leadership can outlast the process that supported it. */
+    int getVoteLifetimeMillis() {
+        return 4 * electionTimeoutMillis;
+    }
+}

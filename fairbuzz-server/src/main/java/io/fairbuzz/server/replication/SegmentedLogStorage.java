@@ -1,0 +1,216 @@
+package io.fairbuzz.server.replication;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Raft log in append-only segment files. The library's disk thread writes; any thread reads. Every change is durable
+ * when its method returns, and any I/O error is fatal.
+ */
+final class SegmentedLogStorage implements LogStorage {
+    private final Path directory;
+    private final int segmentBytes;
+    private final Timer syncTimer;
+    private final BiConsumer<String, Throwable> onFatalError;
+    private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
+
+    /** The library reads the last entry to find its term for every heartbeat and append. */
+    private volatile List<LogEntry> lastBatch = List.of();
+
+    SegmentedLogStorage(
+            Path directory, int segmentBytes, MeterRegistry meters, BiConsumer<String, Throwable> onFatalError) {
+        this.directory = directory;
+        this.segmentBytes = segmentBytes;
+        this.onFatalError = onFatalError;
+        syncTimer = meters.timer("fairbuzz.replication.log.sync");
+    }
+
+    @Override
+    public boolean init(LogStorageOptions options) {
+        return runOrHalt("open", () -> {
+            List<Path> files = DurableFiles.listFiles(Files.createDirectories(directory));
+            for (Path file : files) {
+                LogSegment previous = findLastSegment();
+                LogSegment segment = LogSegment.open(
+                        file,
+                        file.equals(files.getLast()),
+                        payload -> registerConfiguration(V2Decoder.INSTANCE.decode(payload), options));
+                if (previous != null && previous.getNextIndex() != segment.getFirstIndex()) {
+                    throw previous.createCorruptionError(previous.getNextIndex());
+                }
+                segments.put(segment.getFirstIndex(), segment);
+            }
+            DurableFiles.sync(directory);
+        });
+    }
+
+    private static void registerConfiguration(LogEntry entry, LogStorageOptions options) {
+        if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+            Configuration oldMembers = new Configuration(Objects.requireNonNullElse(entry.getOldPeers(), List.of()));
+            options.getConfigurationManager()
+                    .add(new ConfigurationEntry(entry.getId(), new Configuration(entry.getPeers()), oldMembers));
+        }
+    }
+
+    /** May be lower than the index last passed to {@link #truncatePrefix}, which removes only whole segments. */
+    @Override
+    public long getFirstLogIndex() {
+        Map.Entry<Long, LogSegment> first = segments.firstEntry();
+        return first == null ? 1 : first.getKey();
+    }
+
+    @Override
+    public long getLastLogIndex() {
+        LogSegment last = findLastSegment();
+        return last == null ? 0 : last.getNextIndex() - 1;
+    }
+
+    @Override
+    public @Nullable LogEntry getEntry(long index) {
+        List<LogEntry> batch = lastBatch;
+        long batchOffset =
+                batch.isEmpty() ? -1 : index - batch.getFirst().getId().getIndex();
+        if (batchOffset >= 0 && batchOffset < batch.size()) {
+            return batch.get((int) batchOffset);
+        }
+        Map.Entry<Long, LogSegment> segment = segments.floorEntry(index);
+        try {
+            byte[] payload = segment == null ? null : segment.getValue().readPayload(index);
+            return payload == null ? null : V2Decoder.INSTANCE.decode(payload);
+        } catch (ClosedChannelException e) {
+            return null; // The segment was deleted or closed during the read.
+        } catch (IOException e) {
+            halt("read", e);
+            return null;
+        }
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public long getTerm(long index) {
+        LogEntry entry = getEntry(index);
+        return entry == null ? 0 : entry.getId().getTerm();
+    }
+
+    @Override
+    public boolean appendEntry(LogEntry entry) {
+        return appendEntries(List.of(entry)) == 1;
+    }
+
+    @Override
+    public int appendEntries(List<LogEntry> entries) {
+        long startNanos = System.nanoTime();
+        List<byte[]> payloads = new ArrayList<>(entries.size());
+        for (LogEntry entry : entries) {
+            payloads.add(V2Encoder.INSTANCE.encode(entry));
+        }
+        if (!runOrHalt(
+                "append to",
+                () -> prepareSegment(entries.getFirst().getId().getIndex()).appendBatch(payloads, segmentBytes))) {
+            return 0;
+        }
+        lastBatch = List.copyOf(entries);
+        syncTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+        return entries.size();
+    }
+
+    private LogSegment prepareSegment(long index) throws IOException {
+        LogSegment segment = findLastSegment();
+        if (segment != null && segment.getNextIndex() != index) {
+            throw new IOException("index=" + index + " does not follow lastLogIndex=" + getLastLogIndex());
+        }
+        if (segment == null || segment.getUsedBytes() >= segmentBytes) {
+            segment = LogSegment.create(directory, index);
+            segments.put(index, segment);
+        }
+        return segment;
+    }
+
+    @Override
+    public boolean truncatePrefix(long firstIndexKept) {
+        return runOrHalt("truncate", () -> {
+            for (LogSegment segment : segments.values()) {
+                if (segment.getNextIndex() <= firstIndexKept) {
+                    deleteSegment(segment);
+                }
+            }
+        });
+    }
+
+    @Override
+    public boolean truncateSuffix(long lastIndexKept) {
+        lastBatch = List.of();
+        return runOrHalt("truncate", () -> {
+            for (LogSegment segment :
+                    segments.tailMap(lastIndexKept, false).descendingMap().values()) {
+                deleteSegment(segment);
+            }
+            LogSegment last = findLastSegment();
+            if (last != null) {
+                last.truncateFrom(lastIndexKept + 1);
+            }
+        });
+    }
+
+    /** An empty log accepts any next index, and after a restart the snapshot supplies it. */
+    @Override
+    public boolean reset(long nextLogIndex) {
+        return truncateSuffix(0);
+    }
+
+    @Override
+    public void shutdown() {
+        runOrHalt("close", () -> {
+            for (LogSegment segment : segments.values()) {
+                segment.close();
+            }
+        });
+    }
+
+    /** Deletions are durable one by one, so that a crash leaves no gap. */
+    private void deleteSegment(LogSegment segment) throws IOException {
+        segments.remove(segment.getFirstIndex());
+        segment.delete();
+        DurableFiles.sync(directory);
+    }
+
+    private @Nullable LogSegment findLastSegment() {
+        Map.Entry<Long, LogSegment> last = segments.lastEntry();
+        return last == null ? null : last.getValue();
+    }
+
+    private boolean runOrHalt(String verb, IoAction action) {
+        try {
+            action.run();
+            return true;
+        } catch (IOException e) {
+            halt(verb, e);
+            return false;
+        }
+    }
+
+    private void halt(String verb, IOException cause) {
+        onFatalError.accept("cannot " + verb + " the log in " + directory + ": " + cause.getMessage(), cause);
+    }
+}

@@ -1,0 +1,202 @@
+package io.fairbuzz.server.replication;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LeaderChangeContext;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.micrometer.core.instrument.Counter;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Translates the library's callbacks for a {@link ReplicatedStateMachine}, on the library's state machine thread. */
+final class StateMachineDriver extends StateMachineAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
+    private static final int ENTRY_OVERHEAD_BYTES = 48;
+
+    private final RaftNode node;
+    private final ReplicatedStateMachine stateMachine;
+    private final ReplicationContext context;
+    private final ReplicaRecovery recovery;
+    private final RaftRequestSender requestSender;
+    private final Executor replicaExecutor;
+    private final Counter appliedEntries;
+    private final Counter electionsWon;
+    private volatile @Nullable String leader;
+    private volatile @Nullable Leadership leadership;
+    private long lastLedTerm;
+    private long bytesUntilSnapshot;
+
+    StateMachineDriver(
+            RaftNode node,
+            ReplicatedStateMachine stateMachine,
+            ReplicationContext context,
+            ReplicaRecovery recovery,
+            RaftRequestSender requestSender,
+            Executor replicaExecutor) {
+        this.node = node;
+        this.stateMachine = stateMachine;
+        this.context = context;
+        this.recovery = recovery;
+        this.requestSender = requestSender;
+        this.replicaExecutor = replicaExecutor;
+        appliedEntries = context.meters().counter("fairbuzz.replication.applied.entries");
+        electionsWon = context.meters().counter("fairbuzz.replication.elections.won");
+        resetSnapshotThreshold();
+    }
+
+    @Nullable
+    String getLeader() {
+        return leader;
+    }
+
+    @Nullable
+    Leadership getLeadership() {
+        return leadership;
+    }
+
+    @Override
+    public void onApply(Iterator entries) {
+        while (entries.hasNext()) {
+            byte[] data = convertToArray(entries.getData());
+            // Empty entries belong to the replication layer.
+            if (data.length > 0) {
+                runOrHalt("apply an entry", () -> stateMachine.apply(entries.getIndex(), entries.getTerm(), data));
+            }
+            if (entries.done() != null) {
+                entries.done().run(Status.OK());
+            }
+            bytesUntilSnapshot -= data.length + ENTRY_OVERHEAD_BYTES;
+            appliedEntries.increment();
+            entries.next();
+        }
+        // Truncating the log during a long copy would make the follower start over, possibly for ever.
+        if (bytesUntilSnapshot <= 0 && !requestSender.isInstallingSnapshot()) {
+            resetSnapshotThreshold();
+            context.blockingExecutor().execute(() -> node.snapshot(null));
+        }
+    }
+
+    private static byte[] convertToArray(@Nullable ByteBuffer buffer) {
+        byte[] data = new byte[buffer == null ? 0 : buffer.remaining()];
+        if (buffer != null) {
+            buffer.get(buffer.position(), data);
+        }
+        return data;
+    }
+
+    /** The threshold is random so that a group's replicas do not all save a snapshot in the same burst. */
+    private void resetSnapshotThreshold() {
+        bytesUntilSnapshot = (long) (context.options().snapshotLogBytes()
+                * ThreadLocalRandom.current().nextDouble(0.6, 1));
+    }
+
+    @Override
+    public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+        runOrHalt("start a snapshot", () -> {
+            CompletableFuture<Void> saved = stateMachine.saveSnapshot(Path.of(writer.getPath()));
+            saved.whenCompleteAsync((_, _) -> finishSnapshot(saved, writer, done), context.blockingExecutor());
+        });
+    }
+
+    private void finishSnapshot(CompletableFuture<Void> saved, SnapshotWriter writer, Closure done) {
+        Status status = new Status(RaftError.ECANCELED, "the replica is stopping");
+        try {
+            if (node.getNodeState().isActive()) {
+                runOrHalt("save a snapshot", () -> {
+                    saved.join();
+                    SnapshotFiles.addAllFiles(writer);
+                });
+                status = Status.OK();
+            }
+        } finally {
+            done.run(status);
+        }
+    }
+
+    @Override
+    public boolean onSnapshotLoad(SnapshotReader reader) {
+        try {
+            SnapshotFiles.verifyAllFiles(reader);
+            stateMachine.loadSnapshot(Path.of(reader.getPath()));
+            return true;
+        } catch (Throwable e) {
+            halt("load a snapshot", e);
+            return false;
+        }
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        Leadership started = new Leadership(node, term, replicaExecutor);
+        if (term == lastLedTerm) {
+            started.stepDown("a leadership transfer timed out");
+            return;
+        }
+        LOG.info("groupId={} is led by this node in term={}", node.getGroupId(), term);
+        lastLedTerm = term;
+        electionsWon.increment();
+        recovery.markCaughtUp();
+        leadership = started;
+        leader = context.transport().getLocalNodeId();
+        runOrHalt("start leading", () -> stateMachine.onLeaderStart(term));
+    }
+
+    @Override
+    public void onLeaderStop(Status status) {
+        Leadership ended = leadership;
+        // The library also reports the end of a leadership whose first entry never committed.
+        if (ended != null) {
+            LOG.info("groupId={} is no longer led by this node: {}", node.getGroupId(), status.getErrorMsg());
+            ended.refuseFurtherEntries();
+            leadership = null;
+            leader = null;
+            runOrHalt("stop leading", stateMachine::onLeaderStop);
+        }
+    }
+
+    @Override
+    public void onStartFollowing(LeaderChangeContext change) {
+        leader = change.getLeaderId().getIp();
+    }
+
+    @Override
+    public void onStopFollowing(LeaderChangeContext change) {
+        leader = null;
+    }
+
+    @Override
+    public void onConfigurationCommitted(Configuration configuration) {
+        recovery.recordMembers(RaftNode.listNodeIds(configuration));
+    }
+
+    @Override
+    public void onError(RaftException error) {
+        halt("continue after " + error.getStatus(), error);
+    }
+
+    /** The library logs most exceptions from a state machine and carries on. */
+    private void runOrHalt(String description, IoAction action) {
+        try {
+            action.run();
+        } catch (Throwable e) {
+            halt(description, e);
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private void halt(String description, Throwable cause) {
+        context.onFatalError().accept("groupId=" + node.getGroupId() + " cannot " + description, cause);
+    }
+}

@@ -1,0 +1,59 @@
+package io.fairbuzz.server.replication;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps every applied entry as text. */
+final class RecordingStateMachine implements ReplicatedStateMachine {
+    static final String SNAPSHOT_FILE = "entries";
+    static final String FAILING_ENTRY = "throw on apply";
+
+    private final List<String> entries = new ArrayList<>();
+    volatile long leaderTerm;
+    volatile boolean loadedSnapshot;
+
+    synchronized List<String> getEntries() {
+        return List.copyOf(entries);
+    }
+
+    @Override
+    public synchronized void apply(long index, long term, byte[] data) {
+        String entry = new String(data, StandardCharsets.UTF_8);
+        if (entry.equals(FAILING_ENTRY)) {
+            throw new IllegalStateException(entry);
+        }
+        entries.add(entry);
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        leaderTerm = term;
+    }
+
+    @Override
+    public void onLeaderStop() {
+        leaderTerm = 0;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> saveSnapshot(Path directory) {
+        try {
+            Files.write(directory.resolve(SNAPSHOT_FILE), entries);
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public synchronized void loadSnapshot(Path directory) throws IOException {
+        entries.clear();
+        entries.addAll(Files.readAllLines(directory.resolve(SNAPSHOT_FILE)));
+        loadedSnapshot = true;
+    }
+}

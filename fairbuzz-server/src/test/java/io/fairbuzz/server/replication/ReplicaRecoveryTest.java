@@ -1,0 +1,128 @@
+package io.fairbuzz.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaRecoveryTest {
+    private static final List<String> MEMBERS = List.of("a", "b", "c");
+    private static final int ELECTION_TIMEOUT_MILLIS = 250;
+
+    @TempDir
+    Path directory;
+
+    private TestGroup group;
+
+    @BeforeEach
+    void startGroup() {
+        group = new TestGroup(directory, new ReplicationOptions(ELECTION_TIMEOUT_MILLIS, 1 << 20, 32 << 20));
+        group.startNodes(MEMBERS);
+        group.commitEntry("question");
+        MEMBERS.forEach(group::readEntries);
+    }
+
+    @AfterEach
+    void closeGroup() {
+        group.close();
+    }
+
+    /** Waits longer than plain Raft needs to elect a leader. */
+    private void assertUnavailable(String... nodeIds) throws InterruptedException {
+        Thread.sleep(3 * ELECTION_TIMEOUT_MILLIS);
+        assertThat(group.findLeader()).isEmpty();
+        for (String nodeId : nodeIds) {
+            assertThat(group.getReplica(nodeId).log().isRecovering()).isTrue();
+            assertThat(group.getReplica(nodeId).log().confirmRead()).isCompletedExceptionally();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"old", "empty"})
+    void rulingHeldOnlyByTwoReplicasSurvivesTheLossOfOneDisk(String disk) throws Exception {
+        group.replaceDirectory("old", "b");
+        group.killNodes("c");
+        group.commitEntry("ruling");
+        group.killNodes("a", "b");
+        group.replaceDirectory("b", disk);
+
+        group.startNode("b", MEMBERS);
+        group.startNode("c", MEMBERS);
+        assertUnavailable("b", "c");
+        assertThat(group.getReplica("b").log().getStatus().recoveryWaitingFor()).contains("a");
+
+        group.startNode("a", MEMBERS.reversed());
+        for (String nodeId : MEMBERS) {
+            assertThat(group.readEntries(nodeId)).containsExactly("question", "ruling");
+        }
+    }
+
+    @Test
+    void followerWithAnEmptyDiskCatchesUpUnderTheSameLeader() throws IOException {
+        String follower = group.waitForLeader().getNodeId().equals("c") ? "b" : "c";
+        group.killNodes(follower);
+        group.replaceDirectory(follower, "empty");
+        group.startNode(follower, MEMBERS);
+
+        assertThat(group.readEntries(follower)).containsExactly("question");
+    }
+
+    @Test
+    void removedReplicasAndAnEmptyDiskDoNotReviveAnOldMembership() throws Exception {
+        List<String> newMembers = List.of("a", "d", "e");
+        group.replaceDirectory("old-b", "b");
+        group.replaceDirectory("old-c", "c");
+        group.startNode("d", MEMBERS);
+        group.startNode("e", newMembers);
+        group.changeMembers(newMembers);
+        group.commitEntry("ruling");
+        group.killNodes("a", "b", "c", "d", "e");
+        group.replaceDirectory("a", "empty");
+        group.replaceDirectory("b", "old-b");
+        group.replaceDirectory("c", "old-c");
+
+        group.startNode("a", newMembers);
+        group.startNode("b", MEMBERS);
+        group.startNode("c", MEMBERS);
+        assertUnavailable("a", "b", "c");
+
+        group.startNode("d", newMembers);
+        group.startNode("e", newMembers);
+        assertThat(group.readEntries("a")).containsExactly("question", "ruling");
+        assertThat(group.getReplica("b").log().isRecovering()).isTrue();
+    }
+
+    @Test
+    void overrideReleasesAReplicaThatWaitsForALostNode() throws InterruptedException {
+        group.killNodes("a", "b");
+        group.startNode("b", MEMBERS);
+        assertUnavailable("b");
+
+        assertThat(group.declareLost("b", "c")).containsExactly("test: unchanged, because node c is running");
+        assertThat(group.declareLost("b", "a")).containsExactly("test: continues without waiting for [a]");
+
+        assertThat(group.readEntries("b")).containsExactly("question");
+    }
+
+    @Test
+    void overrideRebuildsAGroupFromItsLastReplica() {
+        group.killNodes("a", "b");
+        TestGroup.waitUntil("c has no leader", () -> group.getReplica("c").log().getLeader() == null);
+
+        assertThat(group.declareLost("c", "a", "b"))
+                .containsExactly("test: had lost its quorum; its members are now [c]");
+        List<String> newMembers = List.of("c", "d", "e");
+        group.startNode("d", MEMBERS);
+        group.startNode("e", newMembers);
+        group.changeMembers(newMembers);
+
+        assertThat(group.readEntries("e")).containsExactly("question");
+    }
+}

@@ -1,0 +1,170 @@
+package io.fairbuzz.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.server.transport.CertificateAuthority;
+import io.fairbuzz.server.transport.NettyNodeTransport;
+import io.fairbuzz.server.transport.NodeTransport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+
+/** One Raft group in this process, on real sockets and directories. */
+final class TestGroup implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
+
+    record Replica(NodeTransport transport, ReplicatedLog log, RecordingStateMachine stateMachine) {
+        String getNodeId() {
+            return transport.getLocalNodeId();
+        }
+    }
+
+    final List<String> fatalErrors = new CopyOnWriteArrayList<>();
+
+    private final Path root;
+    private final ReplicationOptions options;
+    private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+    private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+
+    TestGroup(Path root, ReplicationOptions options) {
+        this.root = root;
+        this.options = options;
+    }
+
+    static void waitUntil(String description, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("time left until " + description)
+                    .isPositive();
+            LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    Path getDirectory(String nodeId) {
+        return root.resolve(nodeId);
+    }
+
+    Replica getReplica(String nodeId) {
+        return replicas.get(nodeId);
+    }
+
+    void startNodes(List<String> members) {
+        members.forEach(nodeId -> startNode(nodeId, members));
+    }
+
+    void startNode(String nodeId, List<String> initialMembers) {
+        MeterRegistry meters = new SimpleMeterRegistry();
+        NettyNodeTransport transport = new NettyNodeTransport(AUTHORITY.issue(nodeId), addresses::get, null, meters);
+        try {
+            ReplicationService service = new RaftReplicationService(
+                    transport, options, meters, (message, cause) -> fatalErrors.add(message + ": " + cause));
+            RecordingStateMachine stateMachine = new RecordingStateMachine();
+            addresses.put(nodeId, transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
+            ReplicatedLog log = service.startGroup("test", getDirectory(nodeId), initialMembers, stateMachine);
+            replicas.put(nodeId, new Replica(transport, log, stateMachine));
+        } catch (IOException | RuntimeException e) {
+            transport.close();
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Closes the sockets first, so that the node hands nothing over. */
+    void killNodes(String... nodeIds) {
+        List<Replica> killed = Stream.of(nodeIds).map(replicas::remove).toList();
+        killed.forEach(replica -> replica.transport.close());
+        killed.forEach(replica -> replica.log.close());
+    }
+
+    /** Makes {@code targetName} a copy of the directory {@code sourceName}, or removes it if there is no source. */
+    void replaceDirectory(String targetName, String sourceName) throws IOException {
+        FileUtils.deleteDirectory(getDirectory(targetName).toFile());
+        if (Files.exists(getDirectory(sourceName))) {
+            FileUtils.copyDirectory(
+                    getDirectory(sourceName).toFile(), getDirectory(targetName).toFile());
+        }
+    }
+
+    Optional<Replica> findLeader() {
+        return replicas.values().stream()
+                .filter(replica -> replica.stateMachine.leaderTerm > 0)
+                .findAny();
+    }
+
+    Replica waitForLeader() {
+        List<Replica> found = new ArrayList<>();
+        waitUntil("a leader is elected", () -> findLeader().map(found::add).orElse(false));
+        return found.getFirst();
+    }
+
+    /** Commits {@code entry} exactly once, appending it again if a leadership ends without it. */
+    void commitEntry(String entry) {
+        Set<Long> attemptedTerms = new HashSet<>(Set.of(0L));
+        waitUntil("the entry commits", () -> {
+            Replica leader = waitForLeader();
+            long term = leader.stateMachine.leaderTerm;
+            boolean committed = leader.stateMachine.getEntries().contains(entry);
+            if (!committed && attemptedTerms.add(term)) {
+                leader.log.append(term, entry.getBytes(StandardCharsets.UTF_8));
+            }
+            return committed;
+        });
+    }
+
+    /** Returns the entries of {@code nodeId} after a confirmed read. */
+    List<String> readEntries(String nodeId) {
+        Replica replica = getReplica(nodeId);
+        retryUntilSuccess(nodeId + " confirms a read", replica.log::confirmRead);
+        return replica.stateMachine.getEntries();
+    }
+
+    void changeMembers(List<String> members) {
+        retryUntilSuccess(
+                "the members are " + members, () -> waitForLeader().log.changeMembers(members));
+    }
+
+    List<String> declareLost(String receiverNodeId, String... lostNodes) {
+        return new RecoveryOverride(List.of(lostNodes), null)
+                .sendTo(getReplica(receiverNodeId).transport, addresses.get(receiverNodeId))
+                .join();
+    }
+
+    static void retryUntilSuccess(String description, Supplier<CompletableFuture<Void>> operation) {
+        waitUntil(
+                description,
+                () -> operation
+                        .get()
+                        .orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                        .handle((_, error) -> error == null)
+                        .join());
+    }
+
+    @Override
+    public void close() {
+        killNodes(replicas.keySet().toArray(String[]::new));
+        assertThat(fatalErrors).isEmpty();
+    }
+}
