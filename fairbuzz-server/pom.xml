@@ -79,6 +79,11 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -95,6 +100,13 @@
         <targetPath>web/sdk</targetPath>
         <includes>
           <include>*.js</include>
+        </includes>
+      </resource>
+      <resource>
+        <directory>../docs</directory>
+        <targetPath>web/docs</targetPath>
+        <includes>
+          <include>openapi.yaml</include>
         </includes>
       </resource>
     </resources>

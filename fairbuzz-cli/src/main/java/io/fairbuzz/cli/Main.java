@@ -25,6 +25,7 @@ public final class Main {
 
     public static CommandLine createCommandLine() {
         CommandLine commandLine = new CommandLine(new Main());
+        commandLine.addSubcommand(new VerifyCommand());
         commandLine.addSubcommand(new CommandLine.HelpCommand());
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::reportFailure);
     }

@@ -7,5 +7,15 @@ import java.util.List;
  *
  * @param replicas node IDs, including {@code primary}
  * @param lastQuestion 0 before the first question
+ * @param endpoints WebSocket URLs, best first, for players whose tokens the host mints itself
  */
-public record RoomState(String roomId, String primary, List<String> replicas, int playerCount, int lastQuestion) {}
+public record RoomState(
+        String roomId,
+        String primary,
+        List<String> replicas,
+        int playerCount,
+        int lastQuestion,
+        boolean questionOpen,
+        long minAllowanceMs,
+        long maxLinkDelayMs,
+        List<String> endpoints) {}

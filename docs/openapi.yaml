@@ -1,0 +1,434 @@
+openapi: 3.1.0
+info:
+  title: Fairbuzz host API
+  version: "1"
+  description: >-
+    Every node serves every route. Both sides ignore unknown fields, and null in an optional request field means absent.
+    protocol.md describes the players' WebSocket at /v1/play.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:7400
+security:
+  - apiKey: []
+
+paths:
+  /v1/rooms:
+    post:
+      operationId: createRoom
+      summary: Create a room
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/RoomSettings"}}}
+      responses:
+        "201":
+          description: The room is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CreatedRoom"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+    get:
+      operationId: getRoom
+      summary: Read a room's state and placement
+      responses:
+        "200":
+          description: The room.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Room"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/tokens:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+    post:
+      operationId: createTokens
+      summary: Issue player tokens and endpoints
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "200":
+          description: One entry for each player ID, in request order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+    put:
+      operationId: openQuestion
+      summary: Open the room's next question
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Question"}}}
+      responses:
+        "200":
+          description: A request with an equal JSON body opened the question before.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OpenedQuestion"}}}
+        "201":
+          description: The question is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OpenedQuestion"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}/ruling:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+    get:
+      operationId: getRuling
+      summary: Read or wait for a ruling
+      parameters:
+        - $ref: "#/components/parameters/WaitMs"
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, maximum: 1000000000, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
+        - name: replica
+          in: query
+          description: Answer at once from this node's own store, with 200 or 503.
+          schema: {type: string, enum: [local]}
+      responses:
+        "200":
+          description: One page of the ruling. The same URL always returns the same bytes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Ruling"}}}
+        "202":
+          description: The question is still collecting answers.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}/answers/{player_id}:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+      - {name: player_id, in: path, required: true, schema: {$ref: "#/components/schemas/PlayerId"}}
+    get:
+      operationId: getAnswer
+      summary: Read one player's outcome and its evidence
+      responses:
+        "200":
+          description: The outcome.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AnswerReport"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds:
+    get:
+      operationId: listFeedPartitions
+      summary: List the partitions of the ruling feed
+      responses:
+        "200":
+          description: The partitions. A growing cluster adds more.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeedPartitions"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: readFeed
+      summary: Read a partition's rulings in commit order
+      parameters:
+        - {name: after, in: query, description: The cursor of the previous page., schema: {type: string}}
+        - $ref: "#/components/parameters/WaitMs"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: The next rulings, without gaps.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    get:
+      operationId: getClusterStatus
+      summary: Read the state of all nodes and shards
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/nodes/{node_id}/drain:
+    parameters:
+      - {name: node_id, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: startDrain
+      summary: Move all replicas and players off a node
+      responses:
+        "204": {description: The drain has started.}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelDrain
+      summary: Return a node to service
+      responses:
+        "204": {description: The node takes replicas and players again.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/qr-codes:
+    post:
+      operationId: createQrCode
+      summary: Encode a join link as a QR code
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/QrCodeRequest"}}}
+      responses:
+        "200":
+          description: The modules of the code; 1 is dark.
+          content: {application/json: {schema: {$ref: "#/components/schemas/QrCode"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read this node's metrics
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Check that the process responds
+      security: []
+      responses:
+        "200":
+          description: The node is running.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the node has recovered and warmed up
+      security: []
+      responses:
+        "200":
+          description: The node is ready.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    apiKey: {type: http, scheme: bearer, description: A key of api_keys or read_only_api_keys.}
+  parameters:
+    RoomId: {name: room_id, in: path, required: true, schema: {type: string}}
+    Question: {name: question, in: path, required: true, schema: {type: integer, format: int32, minimum: 1}}
+    WaitMs:
+      name: wait_ms
+      in: query
+      description: How long to wait for a ruling.
+      schema: {type: integer, minimum: 0, maximum: 30000, default: 0}
+  responses:
+    Problem:
+      description: An RFC 9457 problem document. 429 and 503 carry Retry-After and are safe to retry.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    PlayerId:
+      description: 1 to 64 bytes of UTF-8 without control characters, compared exactly.
+      type: string
+      minLength: 1
+      maxLength: 64
+    Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Endpoints: {description: "WebSocket URLs, best first.", type: array, items: {type: string}}
+    Flags: {type: array, items: {type: string, enum: [unexplained_delay, unverified_round_trip]}}
+    MeasuredDuration: {description: "Microseconds; null if no process could measure it.", type: [integer, "null"], format: int64}
+    RoomSettings:
+      description: min_allowance_ms must not exceed max_link_delay_ms.
+      type: object
+      properties:
+        min_allowance_ms: {type: integer, minimum: 0, maximum: 30000, default: 1200}
+        max_link_delay_ms: {type: integer, minimum: 0, maximum: 30000, default: 3000}
+    CreatedRoom:
+      type: object
+      required: [room_id]
+      properties:
+        room_id: {type: string}
+    Room:
+      type: object
+      required: [room_id, primary, replicas, player_count, last_question, question_open, min_allowance_ms, max_link_delay_ms, endpoints]
+      properties:
+        room_id: {type: string}
+        primary: {type: string}
+        replicas: {type: array, items: {type: string}}
+        player_count: {type: integer}
+        last_question: {type: integer, description: 0 before the first question.}
+        question_open: {type: boolean}
+        min_allowance_ms: {type: integer}
+        max_link_delay_ms: {type: integer}
+        endpoints: {$ref: "#/components/schemas/Endpoints"}
+    TokenRequest:
+      type: object
+      required: [player_ids]
+      properties:
+        player_ids: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/PlayerId"}}
+        lifetime_s: {type: integer, minimum: 1, maximum: 2592000, default: 86400}
+    Tokens:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/PlayerGrant"}}
+    PlayerGrant:
+      type: object
+      required: [player_id, token, endpoints]
+      properties:
+        player_id: {$ref: "#/components/schemas/PlayerId"}
+        token: {type: string}
+        endpoints: {$ref: "#/components/schemas/Endpoints"}
+    Question:
+      type: object
+      required: [prompt]
+      properties:
+        prompt: {description: "Any JSON value of at most 16,384 bytes and 32 levels, passed to players untouched."}
+        answer_window_ms: {type: integer, minimum: 100, maximum: 120000, default: 10000}
+        min_reaction_ms: {type: integer, minimum: 0, maximum: 120000, default: 100}
+        correct_choices: {type: array, maxItems: 1000, items: {type: string, maxLength: 128}}
+        close_after: {$ref: "#/components/schemas/CloseAfter"}
+        excluded_players: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/PlayerId"}}
+    CloseAfter:
+      type: object
+      required: [answer_count, trailing_ms]
+      properties:
+        answer_count: {type: integer, format: int32, minimum: 1}
+        trailing_ms: {type: integer, minimum: 0, maximum: 120000}
+    OpenedQuestion:
+      type: object
+      required: [room_id, question]
+      properties:
+        room_id: {type: string}
+        question: {type: integer}
+    Ruling:
+      type: object
+      required: [room_id, question, cutoff_us, winner, ranked_count, digest, ranking]
+      properties:
+        room_id: {type: string}
+        question: {type: integer}
+        cutoff_us: {type: integer, format: int64}
+        winner: {type: [string, "null"]}
+        ranked_count: {type: integer}
+        digest: {$ref: "#/components/schemas/Digest"}
+        ranking: {type: array, items: {$ref: "#/components/schemas/RankingEntry"}}
+    RankingEntry:
+      type: object
+      required: [rank, player_id, reaction_us, choice, correct, flags]
+      properties:
+        rank: {type: integer, minimum: 1}
+        player_id: {$ref: "#/components/schemas/PlayerId"}
+        reaction_us: {type: integer, format: int64}
+        choice: {type: [string, "null"]}
+        correct: {type: [boolean, "null"]}
+        flags: {$ref: "#/components/schemas/Flags"}
+    AnswerReport:
+      type: object
+      required: [status, evidence]
+      properties:
+        status: {type: string, enum: [pending, ranked, unranked, refused, no_answer]}
+        reason: {type: string}
+        rank: {type: integer}
+        reaction_us: {type: integer, format: int64}
+        evidence: {$ref: "#/components/schemas/Evidence"}
+    Evidence:
+      description: Has the fields of ObservedAnswer if the player's answer bound.
+      allOf: [{$ref: "#/components/schemas/ObservedAnswer"}]
+      type: object
+      required: [eligible, passed]
+      properties:
+        eligible: {type: boolean}
+        passed: {type: boolean}
+        late_answer: {$ref: "#/components/schemas/ObservedAnswer"}
+        close: {$ref: "#/components/schemas/CloseEvidence"}
+    ObservedAnswer:
+      type: object
+      properties:
+        reaction_us: {type: integer, format: int64}
+        choice: {type: [string, "null"]}
+        refusal: {type: [string, "null"]}
+        round_trip_us: {$ref: "#/components/schemas/MeasuredDuration"}
+        min_round_trip_us: {$ref: "#/components/schemas/MeasuredDuration"}
+        arrival_us: {$ref: "#/components/schemas/MeasuredDuration"}
+        allowance_ms: {type: integer}
+        pause_ms: {type: integer}
+        reconnected: {type: boolean}
+        failover: {type: boolean}
+        flags: {$ref: "#/components/schemas/Flags"}
+    CloseEvidence:
+      type: object
+      required: [reason, duration_us, deadline_us, silent_count, failover]
+      properties:
+        reason: {type: string, enum: [all_responded, deadline, players_away]}
+        duration_us: {$ref: "#/components/schemas/MeasuredDuration"}
+        deadline_us: {$ref: "#/components/schemas/MeasuredDuration"}
+        silent_count: {type: integer}
+        failover: {type: boolean}
+    FeedPartitions:
+      type: object
+      required: [partitions]
+      properties:
+        partitions: {type: array, items: {type: string}}
+    FeedPage:
+      type: object
+      required: [rulings, cursor]
+      properties:
+        rulings: {type: array, items: {$ref: "#/components/schemas/FeedEntry"}}
+        cursor: {type: string}
+    FeedEntry:
+      type: object
+      required: [room_id, question, winner, digest]
+      properties:
+        room_id: {type: string}
+        question: {type: integer}
+        winner: {type: [string, "null"]}
+        digest: {$ref: "#/components/schemas/Digest"}
+    ClusterStatus:
+      type: object
+      required: [map_version, replication_factor, control_leader, control_members, nodes, shards, risks]
+      properties:
+        map_version: {type: integer, format: int64}
+        replication_factor: {type: integer}
+        control_leader: {type: [string, "null"]}
+        control_members: {type: array, items: {type: string}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}
+        risks: {type: array, items: {type: string}}
+    NodeStatus:
+      type: object
+      required: [node_id, http_url, machine, zone, state, replica_count, leader_count, player_count]
+      properties:
+        node_id: {type: string}
+        http_url: {type: string}
+        machine: {type: string}
+        zone: {type: string}
+        state: {type: string, enum: [up, starting, down, draining, drained]}
+        replica_count: {type: integer}
+        leader_count: {type: integer}
+        player_count: {type: integer}
+    ShardStatus:
+      type: object
+      required: [shard, state, leader, read_only, player_count, replicas]
+      properties:
+        shard: {type: integer}
+        state: {type: string, enum: [healthy, moving, degraded, unavailable, unknown]}
+        leader: {type: [string, "null"]}
+        read_only: {type: boolean}
+        player_count: {type: integer}
+        replicas: {type: array, items: {$ref: "#/components/schemas/ReplicaStatus"}}
+    ReplicaStatus:
+      type: object
+      required: [node_id, role, lag_entries]
+      properties:
+        node_id: {type: string}
+        role: {type: string, enum: [leader, follower, recovering, joining, down, unknown]}
+        lag_entries: {type: [integer, "null"], format: int64}
+    QrCodeRequest:
+      type: object
+      required: [text]
+      properties:
+        text: {type: string, minLength: 1, maxLength: 1024}
+    QrCode:
+      type: object
+      required: [rows]
+      properties:
+        rows: {type: array, items: {type: string, pattern: "^[01]+$"}}
+    Status:
+      type: object
+      required: [status]
+      properties:
+        status: {type: string, enum: [ok, collecting]}
+    Problem:
+      type: object
+      required: [type, title, status, detail, code]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+        code:
+          type: string
+          enum: [invalid_request, invalid_json, invalid_field, unauthorized, read_only_key, route_not_found,
+            room_not_found, question_not_found, feed_not_found, node_not_found, method_not_allowed, body_differs,
+            previous_question_open, question_out_of_order, room_read_only, drain_refused, not_in_backup, too_large,
+            overloaded, internal_error, unavailable]

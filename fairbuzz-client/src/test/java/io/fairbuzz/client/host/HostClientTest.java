@@ -1,0 +1,182 @@
+package io.fairbuzz.client.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import io.fairbuzz.protocol.host.FeedEntry;
+import io.fairbuzz.protocol.host.FeedPage;
+import io.fairbuzz.protocol.host.FeedPartitions;
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.Problem;
+import io.fairbuzz.protocol.host.QuestionBody;
+import io.fairbuzz.protocol.host.RankingEntry;
+import io.fairbuzz.protocol.host.RoomState;
+import io.fairbuzz.protocol.host.Ruling;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class HostClientTest {
+    private final List<HttpServer> servers = new ArrayList<>();
+
+    @AutoClose
+    private HostClient client;
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void retriesAnIdenticalBodyPastDroppedUnavailableAndSilentNodes() throws Exception {
+        List<String> bodies = new CopyOnWriteArrayList<>();
+        Set<Integer> ports = ConcurrentHashMap.newKeySet();
+        client = new HostClient(startNodes(4, exchange -> {
+                    bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+                    ports.add(exchange.getLocalAddress().getPort());
+                    switch (bodies.size()) {
+                        case 1 -> exchange.close();
+                        case 2 -> sendProblem(exchange, 503);
+                        case 3 -> {}
+                        default -> sendJson(exchange, 200, Map.of());
+                    }
+                })
+                .withTimeouts(Duration.ofMinutes(5), Duration.ofMinutes(5)));
+        assertThat(client.openQuestion("r", 1, QuestionBody.of("?").withCloseAfter(1, 50))
+                        .get())
+                .isFalse();
+        assertThat(ports).hasSize(4);
+        assertThat(bodies).containsOnly("""
+                {"prompt":"?","answer_window_ms":10000,"min_reaction_ms":100,\
+                "close_after":{"answer_count":1,"trailing_ms":50}}""");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"409,300000", "503,100"})
+    void failsOnAPermanentErrorOrAtTheRetryTimeout(int status, int retryTimeoutMs) throws IOException {
+        client = new HostClient(startNodes(1, exchange -> sendProblem(exchange, status))
+                .withTimeouts(Duration.ofSeconds(30), Duration.ofMillis(retryTimeoutMs)));
+        assertThatThrownBy(() -> client.getRoom("r").get())
+                .cause()
+                .isInstanceOfSatisfying(
+                        HostApiException.class,
+                        failure -> assertThat(failure.getProblem().status()).isEqualTo(status));
+    }
+
+    @Test
+    void matchesPipelinedResponsesToTheirRequests() throws IOException {
+        client = new HostClient(startNodes(
+                2,
+                exchange ->
+                        sendJson(exchange, exchange.getRequestURI().getPath().endsWith("7") ? 201 : 200, Map.of())));
+        List<CompletableFuture<Boolean>> results = IntStream.range(0, 500)
+                .mapToObj(question -> client.openQuestion("r", question, QuestionBody.of("?")))
+                .toList();
+        assertThat(results)
+                .map(CompletableFuture::join)
+                .isEqualTo(IntStream.range(0, 500)
+                        .mapToObj(question -> question % 10 == 7)
+                        .toList());
+    }
+
+    @Test
+    void awaitsARulingAndJoinsItsPages() throws Exception {
+        List<RankingEntry> entries = List.of(
+                new RankingEntry(1, "a", 1, null, null, List.of()), new RankingEntry(2, "b", 2, null, null, List.of()));
+        Ruling ruling = new Ruling("r", 1, 5, "a", 2, "digest", entries);
+        AtomicBoolean isClosed = new AtomicBoolean();
+        client = new HostClient(startNodes(
+                1,
+                exchange -> sendJson(
+                        exchange,
+                        isClosed.getAndSet(true) ? 200 : 202,
+                        ruling.withRanking(List.of(
+                                entries.get(exchange.getRequestURI().getQuery().equals("offset=1") ? 1 : 0))))));
+        assertThat(client.awaitRuling("r", 1).get()).isEqualTo(ruling);
+    }
+
+    @Test
+    void failsUnfinishedCallsOnClose() throws IOException {
+        client = new HostClient(startNodes(1, _ -> {}));
+        CompletableFuture<RoomState> result = client.getRoom("r");
+        client.close();
+        assertThatThrownBy(result::get).hasMessageContaining("closed");
+    }
+
+    @Test
+    void resumesAFeedAndRepeatsThePageOfAFailedHandler() throws Exception {
+        client = new HostClient(startNodes(1, exchange -> {
+            String query = exchange.getRequestURI().getQuery();
+            if (query == null) {
+                sendJson(exchange, 200, new FeedPartitions(List.of("0")));
+                return;
+            }
+            int question = Integer.parseInt(query.replaceFirst(".*after=", "")) + 1;
+            sendJson(
+                    exchange,
+                    200,
+                    new FeedPage(List.of(new FeedEntry("r", question, null, "digest")), Integer.toString(question)));
+        }));
+        BlockingQueue<Integer> questions = new SynchronousQueue<>();
+        AtomicInteger callCount = new AtomicInteger();
+        try (FeedConsumer _ = FeedConsumer.start(client, Map.of("0", "4"), (_, page) -> {
+            questions.put(page.rulings().getFirst().question());
+            if (callCount.incrementAndGet() == 2) {
+                throw new IOException("injected handler failure");
+            }
+        })) {
+            assertThat(List.of(questions.take(), questions.take(), questions.take(), questions.take()))
+                    .containsExactly(5, 6, 6, 7);
+        }
+    }
+
+    private HostClientOptions startNodes(int nodeCount, HttpHandler handler) throws IOException {
+        for (int index = 0; index < nodeCount; index++) {
+            servers.add(
+                    HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", handler));
+            servers.getLast().start();
+        }
+        return HostClientOptions.of(
+                servers.stream()
+                        .map(server -> URI.create(
+                                "http://127.0.0.1:" + server.getAddress().getPort()))
+                        .toList(),
+                "key");
+    }
+
+    private static void sendProblem(HttpExchange exchange, int status) throws IOException {
+        sendJson(exchange, status, new Problem("about:blank", "title", status, "code", "detail"));
+    }
+
+    private static void sendJson(HttpExchange exchange, int status, Object document) throws IOException {
+        byte[] body = HostJson.encode(document);
+        exchange.sendResponseHeaders(status, body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
+    }
+}

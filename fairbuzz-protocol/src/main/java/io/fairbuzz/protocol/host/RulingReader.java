@@ -1,0 +1,92 @@
+package io.fairbuzz.protocol.host;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads untrusted ruling exports. It rejects duplicate keys and coerces nothing, because a file that one parser reads
+ * differently from another could pass verification and still show another winner.
+ */
+public final class RulingReader {
+    private final JsonParser parser;
+
+    private RulingReader(JsonParser parser) {
+        this.parser = parser;
+    }
+
+    /** Passes on each of one or more concatenated pages. Throws {@link JsonProcessingException} for other content. */
+    public static void readPages(InputStream input, Consumer<Ruling> consumer) throws IOException {
+        try (JsonParser parser =
+                HostJson.MAPPER.createParser(input).enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)) {
+            if (parser.nextToken() == null) {
+                throw new JsonParseException(parser, "the input is empty");
+            }
+            RulingReader reader = new RulingReader(parser);
+            do {
+                consumer.accept(reader.readPage(parser.readValueAsTree()));
+            } while (parser.nextToken() != null);
+        }
+    }
+
+    private Ruling readPage(JsonNode page) throws IOException {
+        List<RankingEntry> entries = new ArrayList<>();
+        for (JsonNode entry : requireField(page, "ranking", JsonNode::isArray)) {
+            entries.add(readEntry(entry));
+        }
+        return new Ruling(
+                requireField(page, "room_id", JsonNode::isTextual).textValue(),
+                requireField(page, "question", JsonNode::isInt).intValue(),
+                requireLong(page, "cutoff_us"),
+                requireNullableText(page, "winner"),
+                requireField(page, "ranked_count", JsonNode::isInt).intValue(),
+                requireField(page, "digest", JsonNode::isTextual).textValue(),
+                entries);
+    }
+
+    private RankingEntry readEntry(JsonNode entry) throws IOException {
+        JsonNode correct = requireField(entry, "correct", value -> value.isBoolean() || value.isNull());
+        JsonNode flags = requireField(
+                entry, "flags", value -> value.isArray() && value.valueStream().allMatch(JsonNode::isTextual));
+        return new RankingEntry(
+                requireField(entry, "rank", JsonNode::isInt).intValue(),
+                requireField(entry, "player_id", JsonNode::isTextual).textValue(),
+                requireLong(entry, "reaction_us"),
+                requireNullableText(entry, "choice"),
+                correct.isNull() ? null : correct.booleanValue(),
+                flags.valueStream().map(JsonNode::textValue).toList());
+    }
+
+    private long requireLong(JsonNode object, String name) throws IOException {
+        return requireField(object, name, value -> value.isInt() || value.isLong())
+                .longValue();
+    }
+
+    private @Nullable String requireNullableText(JsonNode object, String name) throws IOException {
+        return requireField(object, name, value -> value.isTextual() || value.isNull())
+                .textValue();
+    }
+
+    private JsonNode requireField(JsonNode object, String name, Predicate<JsonNode> hasExpectedType)
+            throws IOException {
+        JsonNode value = object.path(name);
+        if (!hasExpectedType.test(value)) {
+            throw new JsonParseException(
+                    parser, "field " + name + (value.isMissingNode() ? " is missing" : " has the wrong type"));
+        }
+        // An unpaired surrogate would be hashed as "?".
+        if (value.isTextual() && !UTF_8.newEncoder().canEncode(value.textValue())) {
+            throw new JsonParseException(parser, "field " + name + " is not valid Unicode");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,78 @@
+package io.fairbuzz.server.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.protocol.host.AnswerReport;
+import io.fairbuzz.protocol.host.HostJson;
+import org.jspecify.annotations.Nullable;
+
+/** Presents one player's outcome with the evidence for a dispute. A duration that nobody could measure is null. */
+final class AnswerReports {
+    private AnswerReports() {}
+
+    static AnswerReport createReport(HostReply.AnswerState state) {
+        ObjectNode evidence = createEvidence(state);
+        PlayerOutcome outcome = state.outcome();
+        if (outcome == null) {
+            return new AnswerReport("pending", null, null, null, evidence);
+        }
+        return new AnswerReport(
+                Responses.getPublicName(outcome.getStatus()),
+                getReasonName(outcome.refusal()),
+                outcome.rank() > 0 ? outcome.rank() : null,
+                getKnownDuration(outcome.reactionMicros()),
+                evidence);
+    }
+
+    private static ObjectNode createEvidence(HostReply.AnswerState state) {
+        ObjectNode evidence = HostJson.MAPPER
+                .createObjectNode()
+                .put("eligible", state.eligible())
+                .put("passed", state.passed());
+        if (state.judged() != null) {
+            putAnswer(evidence, state.judged());
+        }
+        if (state.lateAnswer() != null) {
+            putAnswer(evidence.putObject("late_answer"), state.lateAnswer());
+        }
+        CloseEvidence close = state.close();
+        if (close != null) {
+            evidence.putObject("close")
+                    .put("reason", Responses.getPublicName(close.reason()))
+                    .put("duration_us", getKnownDuration(close.durationMicros()))
+                    .put("deadline_us", getKnownDuration(close.deadlineMicros()))
+                    .put("silent_count", close.silentCount())
+                    .put("failover", close.failover());
+        }
+        return evidence;
+    }
+
+    private static void putAnswer(ObjectNode target, JudgedAnswer judged) {
+        AnswerEvidence observed = judged.evidence();
+        target.put("reaction_us", judged.answer().reactionMicros())
+                .put("choice", judged.answer().choice())
+                .put("refusal", getReasonName(judged.refusal()))
+                .put("round_trip_us", getKnownDuration(observed.maxRoundTripMicros()))
+                .put("min_round_trip_us", getKnownDuration(observed.minRoundTripMicros()))
+                .put("arrival_us", getKnownDuration(observed.arrivalMicros()))
+                .put("allowance_ms", observed.allowanceMillis())
+                .put("pause_ms", observed.pauseMillis())
+                .put("reconnected", observed.reconnected())
+                .put("failover", observed.failover());
+        observed.getFlags().forEach(target.putArray("flags")::add);
+    }
+
+    private static @Nullable String getReasonName(@Nullable RefusalReason reason) {
+        return reason == null ? null : Responses.getPublicName(reason);
+    }
+
+    private static @Nullable Long getKnownDuration(long micros) {
+        return micros == Durations.UNKNOWN ? null : micros;
+    }
+}

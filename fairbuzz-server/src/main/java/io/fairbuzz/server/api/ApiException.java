@@ -1,0 +1,57 @@
+package io.fairbuzz.server.api;
+
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.Problem;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** A rejected request. It is an expected outcome, so it has no stack trace. */
+final class ApiException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private static final int MAX_QUOTED_CODE_POINTS = 80;
+
+    private final ErrorCode code;
+    private final String detail;
+    private final transient HttpHeaders headers = new DefaultHttpHeaders();
+
+    ApiException(ErrorCode code, String detail) {
+        super(detail, null, false, false);
+        this.code = code;
+        this.detail = detail;
+    }
+
+    static ApiException createFieldError(String field, String requirement, String value) {
+        return new ApiException(
+                ErrorCode.INVALID_FIELD, field + " must be " + requirement + ", got " + truncateValue(value));
+    }
+
+    /** Limits how much of the request a problem document repeats. */
+    static String truncateValue(String value) {
+        return value.codePointCount(0, value.length()) <= MAX_QUOTED_CODE_POINTS
+                ? value
+                : value.substring(0, value.offsetByCodePoints(0, MAX_QUOTED_CODE_POINTS)) + "...";
+    }
+
+    ApiException withHeader(CharSequence name, String value) {
+        headers.set(name, value);
+        return this;
+    }
+
+    FullHttpResponse toResponse() {
+        HttpResponseStatus status = code.getStatus();
+        Problem problem =
+                new Problem("about:blank", status.reasonPhrase(), status.code(), Responses.getPublicName(code), detail);
+        FullHttpResponse response =
+                Responses.createResponse(status, "application/problem+json", HostJson.encode(problem));
+        response.headers().add(headers);
+        switch (code) {
+            case UNAUTHORIZED -> response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+            case OVERLOADED, UNAVAILABLE -> response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+            default -> {}
+        }
+        return response;
+    }
+}

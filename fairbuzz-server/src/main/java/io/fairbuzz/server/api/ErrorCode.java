@@ -1,0 +1,39 @@
+package io.fairbuzz.server.api;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+
+/** The kinds of problem document. The lowercase name is the public {@code code}. */
+enum ErrorCode {
+    INVALID_REQUEST(400),
+    INVALID_JSON(400),
+    INVALID_FIELD(400),
+    UNAUTHORIZED(401),
+    READ_ONLY_KEY(403),
+    ROUTE_NOT_FOUND(404),
+    ROOM_NOT_FOUND(404),
+    QUESTION_NOT_FOUND(404),
+    FEED_NOT_FOUND(404),
+    NODE_NOT_FOUND(404),
+    METHOD_NOT_ALLOWED(405),
+    BODY_DIFFERS(409),
+    PREVIOUS_QUESTION_OPEN(409),
+    QUESTION_OUT_OF_ORDER(409),
+    ROOM_READ_ONLY(409),
+    DRAIN_REFUSED(409),
+    /** Neither 404, which would deny that the ruling was made, nor 503, which would invite endless retries. */
+    NOT_IN_BACKUP(410),
+    TOO_LARGE(413),
+    OVERLOADED(429),
+    INTERNAL_ERROR(500),
+    UNAVAILABLE(503);
+
+    private final int statusCode;
+
+    ErrorCode(int statusCode) {
+        this.statusCode = statusCode;
+    }
+
+    HttpResponseStatus getStatus() {
+        return HttpResponseStatus.valueOf(statusCode);
+    }
+}

@@ -1,0 +1,79 @@
+package io.fairbuzz.server.api;
+
+import io.fairbuzz.server.auth.ClientSecurity;
+import io.fairbuzz.server.cluster.ClusterAdmin;
+import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.shard.ShardClient;
+import io.fairbuzz.server.transport.NodeTransport;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Everything that a node serves over HTTP, apart from the players' WebSocket. */
+public final class HostApi implements AutoCloseable {
+    private static final int IDLE_TIMEOUT_SECONDS = 75;
+    private static final int MAX_QUEUED_TASK_COUNT = 16_384;
+    private static final int MAX_WORKER_COUNT = 4;
+
+    private final ExecutorService workers;
+    private final List<Route> routes = new ArrayList<>();
+    private final Router router;
+    private final RequestDispatcher dispatcher;
+
+    /** {@code isReady} answers {@code GET /readyz}; it is called on event loops. */
+    public HostApi(
+            ShardClient shardClient,
+            ClusterView cluster,
+            ClusterAdmin admin,
+            NodeTransport transport,
+            ClientSecurity security,
+            PrometheusMeterRegistry registry,
+            BooleanSupplier isReady) {
+        int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
+        workers = new ThreadPoolExecutor(
+                workerCount,
+                workerCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(MAX_QUEUED_TASK_COUNT),
+                Thread.ofPlatform().name("api-worker-", 0).daemon().factory());
+        ShardCalls shards = new ShardCalls(shardClient, cluster, admin);
+        routes.addAll(new QuestionRoutes(shards, workers).getRoutes());
+        routes.addAll(
+                new RoomRoutes(shards, cluster, new RoomPlacer(cluster, transport), security, workers).getRoutes());
+        routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
+        routes.addAll(new OperatorRoutes(admin, registry, isReady, workers).getRoutes());
+        routes.addAll(new PageRoutes(workers).getRoutes());
+        Gauge.builder("fairbuzz.ready", () -> isReady.getAsBoolean() ? 1 : 0).register(registry);
+        Gauge.builder("fairbuzz.reload.failed", () -> security.hasReloadFailure() ? 1 : 0)
+                .register(registry);
+        router = new Router(routes, security);
+        dispatcher = new RequestDispatcher(workers, registry);
+    }
+
+    /** Appends the handlers of one connection to a {@code pipeline} that ends with an {@code HttpServerCodec}. */
+    public void configurePipeline(ChannelPipeline pipeline) {
+        pipeline.addLast(
+                new FlushConsolidationHandler(FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+                new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
+                new HttpConnection(router, dispatcher));
+    }
+
+    List<Route> getRoutes() {
+        return List.copyOf(routes);
+    }
+
+    @Override
+    public void close() {
+        workers.shutdown();
+    }
+}

@@ -1,0 +1,95 @@
+package io.fairbuzz.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.cluster.ClusterAdmin;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+
+/** Health, metrics, cluster status and draining. */
+final class OperatorRoutes {
+    private static final String DRAIN_PATH = "/v1/cluster/nodes/{node_id}/drain";
+    private static final String METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private final ClusterAdmin admin;
+    private final PrometheusMeterRegistry registry;
+    private final BooleanSupplier isReady;
+    private final Executor workers;
+
+    OperatorRoutes(ClusterAdmin admin, PrometheusMeterRegistry registry, BooleanSupplier isReady, Executor workers) {
+        this.admin = admin;
+        this.registry = registry;
+        this.isReady = isReady;
+        this.workers = workers;
+    }
+
+    List<Route> getRoutes() {
+        return List.of(
+                new Route(HttpMethod.GET, "/healthz", Access.PUBLIC, _ -> reportHealth(true)),
+                new Route(HttpMethod.GET, "/readyz", Access.PUBLIC, _ -> reportHealth(isReady.getAsBoolean())),
+                new Route(
+                        HttpMethod.GET,
+                        "/metrics",
+                        Access.READ,
+                        _ -> CompletableFuture.supplyAsync(this::scrapeMetrics, workers)),
+                new Route(HttpMethod.GET, "/v1/cluster", Access.READ, _ -> getClusterStatus()),
+                new Route(HttpMethod.PUT, DRAIN_PATH, Access.WRITE, request -> setDraining(request, true)),
+                new Route(HttpMethod.DELETE, DRAIN_PATH, Access.WRITE, request -> setDraining(request, false)));
+    }
+
+    private static CompletableFuture<FullHttpResponse> reportHealth(boolean isHealthy) {
+        if (!isHealthy) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE, "this node is not ready: it is starting, recovering or stopping");
+        }
+        return CompletableFuture.completedFuture(Responses.createJson(HttpResponseStatus.OK, Map.of("status", "ok")));
+    }
+
+    private FullHttpResponse scrapeMetrics() {
+        return Responses.createResponse(
+                HttpResponseStatus.OK, METRICS_CONTENT_TYPE, registry.scrape().getBytes(UTF_8));
+    }
+
+    private CompletableFuture<FullHttpResponse> getClusterStatus() {
+        return admin.getStatus()
+                .thenApplyAsync(
+                        status -> Responses.createResponse(
+                                HttpResponseStatus.OK,
+                                HttpHeaderValues.APPLICATION_JSON,
+                                ClusterJson.encodeValue(status)),
+                        workers)
+                .exceptionally(OperatorRoutes::createAdminError);
+    }
+
+    private CompletableFuture<FullHttpResponse> setDraining(ApiRequest request, boolean draining) {
+        return admin.setDraining(request.getPathParameter("node_id"), draining)
+                .<FullHttpResponse>thenApply(_ -> new DefaultFullHttpResponse(
+                        HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT, Unpooled.EMPTY_BUFFER))
+                .exceptionally(OperatorRoutes::createAdminError);
+    }
+
+    private static FullHttpResponse createAdminError(Throwable failure) {
+        Throwable cause = RequestDispatcher.unwrapFailure(failure);
+        ErrorCode code = switch (cause) {
+            case NoSuchElementException _ -> ErrorCode.NODE_NOT_FOUND;
+            case IllegalStateException _ -> ErrorCode.DRAIN_REFUSED;
+            default -> ErrorCode.UNAVAILABLE;
+        };
+        return new ApiException(code, Objects.requireNonNullElse(cause.getMessage(), cause.toString())).toResponse();
+    }
+}

@@ -1,0 +1,91 @@
+package io.fairbuzz.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.protocol.host.HostLimits;
+import io.fairbuzz.protocol.host.TokenRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Validates request bodies. Every method throws {@link ApiException}, and nothing else, for invalid input. */
+final class RequestDecoder {
+    static final String PLAYER_ID_REQUIREMENT =
+            "a string of 1 to " + HostLimits.MAX_PLAYER_ID_BYTES + " bytes of UTF-8 without control characters";
+
+    private static final long MICROS_PER_MILLI = 1_000;
+
+    private RequestDecoder() {}
+
+    static RoomSettings decodeRoomSettings(byte[] body) {
+        JsonFields fields = JsonFields.parseBody(body);
+        int maxLinkDelayMs = fields.getInteger(
+                "max_link_delay_ms", HostLimits.DEFAULT_MAX_LINK_DELAY_MS, 0, HostLimits.MAX_LINK_DELAY_MS);
+        int minAllowanceMs = fields.getInteger(
+                "min_allowance_ms", HostLimits.DEFAULT_MIN_ALLOWANCE_MS, 0, HostLimits.MAX_LINK_DELAY_MS);
+        if (minAllowanceMs > maxLinkDelayMs) {
+            throw ApiException.createFieldError(
+                    "min_allowance_ms",
+                    "at most max_link_delay_ms=" + maxLinkDelayMs,
+                    minAllowanceMs + (fields.isPresent("min_allowance_ms") ? "" : " by default"));
+        }
+        return new RoomSettings(minAllowanceMs * MICROS_PER_MILLI, maxLinkDelayMs * MICROS_PER_MILLI);
+    }
+
+    static TokenRequest decodeTokenRequest(byte[] body) {
+        JsonFields fields = JsonFields.parseBody(body);
+        return new TokenRequest(
+                requirePlayerIds(fields, "player_ids", HostLimits.MAX_TOKEN_COUNT),
+                fields.getInteger(
+                        "lifetime_s", HostLimits.DEFAULT_TOKEN_LIFETIME_S, 1, HostLimits.MAX_TOKEN_LIFETIME_S));
+    }
+
+    static QuestionSettings decodeQuestion(byte[] body) {
+        JsonFields fields = JsonFields.parseBody(body);
+        String prompt = fields.requireSource("prompt");
+        int promptByteCount = prompt.getBytes(UTF_8).length;
+        if (promptByteCount > HostLimits.MAX_PROMPT_BYTES) {
+            throw new ApiException(
+                    ErrorCode.TOO_LARGE,
+                    "prompt must be at most " + HostLimits.MAX_PROMPT_BYTES + " bytes of JSON, got " + promptByteCount);
+        }
+        int windowMs = fields.getInteger(
+                "answer_window_ms",
+                HostLimits.DEFAULT_ANSWER_WINDOW_MS,
+                HostLimits.MIN_ANSWER_WINDOW_MS,
+                HostLimits.MAX_ANSWER_WINDOW_MS);
+        int minReactionMs = fields.getInteger(
+                "min_reaction_ms", HostLimits.DEFAULT_MIN_REACTION_MS, 0, HostLimits.MAX_ANSWER_WINDOW_MS);
+        List<String> correctChoices = fields.isPresent("correct_choices")
+                ? fields.requireStrings(
+                        "correct_choices",
+                        HostLimits.MAX_CORRECT_CHOICE_COUNT,
+                        HostLimits::isValidChoice,
+                        "a string of at most " + HostLimits.MAX_CHOICE_BYTES + " bytes of UTF-8")
+                : null;
+        List<String> excludedPlayers = fields.isPresent("excluded_players")
+                ? requirePlayerIds(fields, "excluded_players", HostLimits.MAX_EXCLUDED_PLAYER_COUNT)
+                : List.of();
+        return new QuestionSettings(
+                prompt,
+                windowMs * MICROS_PER_MILLI,
+                minReactionMs * MICROS_PER_MILLI,
+                correctChoices,
+                decodeCloseAfter(fields.findObject("close_after")),
+                excludedPlayers,
+                CanonicalJson.computeHash(fields.getJson()));
+    }
+
+    private static QuestionSettings.@Nullable CloseAfter decodeCloseAfter(@Nullable JsonFields fields) {
+        return fields == null
+                ? null
+                : new QuestionSettings.CloseAfter(
+                        fields.requireInteger("answer_count", 1, Integer.MAX_VALUE),
+                        fields.requireInteger("trailing_ms", 0, HostLimits.MAX_ANSWER_WINDOW_MS) * MICROS_PER_MILLI);
+    }
+
+    private static List<String> requirePlayerIds(JsonFields fields, String name, int maxCount) {
+        return fields.requireStrings(name, maxCount, HostLimits::isValidPlayerId, PLAYER_ID_REQUIREMENT);
+    }
+}

@@ -1,0 +1,84 @@
+package io.fairbuzz.server.api;
+
+import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.auth.ClientSecurity;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the route of a request head and checks its credential, before any of the body is buffered. Thread-safe. */
+final class Router {
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    private final List<Route> routes;
+    private final ClientSecurity security;
+
+    Router(List<Route> routes, ClientSecurity security) {
+        this.routes = routes;
+        this.security = security;
+    }
+
+    /** Returns the request without its body, or throws {@link ApiException}. */
+    ApiRequest resolveRequest(HttpRequest head) {
+        QueryStringDecoder target = new QueryStringDecoder(head.uri());
+        List<String> segments = Route.splitPath(target.rawPath());
+        // HttpServerCodec omits the body of a response to HEAD.
+        HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+        List<String> allowedMethods = new ArrayList<>();
+        for (Route route : routes) {
+            Map<String, String> parameters = route.matchPath(segments);
+            if (parameters == null) {
+                continue;
+            }
+            if (route.method().equals(method)) {
+                requireAccess(head, route.access());
+                return decodeParameters(route, parameters, target);
+            }
+            allowedMethods.add(route.method().name());
+        }
+        if (target.rawPath().startsWith("/v1/")) {
+            requireAccess(head, Access.READ);
+        }
+        if (allowedMethods.isEmpty()) {
+            throw new ApiException(
+                    ErrorCode.ROUTE_NOT_FOUND, "no route has the path " + ApiException.truncateValue(target.rawPath()));
+        }
+        String allowed = String.join(", ", allowedMethods);
+        throw new ApiException(ErrorCode.METHOD_NOT_ALLOWED, "the method must be one of: " + allowed)
+                .withHeader(HttpHeaderNames.ALLOW, allowed);
+    }
+
+    private static ApiRequest decodeParameters(Route route, Map<String, String> parameters, QueryStringDecoder target) {
+        try {
+            if (!StandardCharsets.US_ASCII.newEncoder().canEncode(target.uri())) {
+                throw new IllegalArgumentException("non-ASCII byte");
+            }
+            parameters.replaceAll((_, encoded) -> new QueryStringDecoder(encoded).path());
+            return new ApiRequest(route, parameters, target.parameters(), new byte[0]);
+        } catch (IllegalArgumentException e) {
+            throw new ApiException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the URL must be percent-encoded: " + ApiException.truncateValue(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private void requireAccess(HttpRequest head, Access required) {
+        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        Access granted = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? security.getAccess(header.substring(BEARER_PREFIX.length()).strip())
+                : Access.PUBLIC;
+        if (granted.includes(required)) {
+            return;
+        }
+        throw granted == Access.PUBLIC
+                ? new ApiException(
+                        ErrorCode.UNAUTHORIZED,
+                        "the Authorization header must be \"Bearer <api_key>\" with a valid key")
+                : new ApiException(ErrorCode.READ_ONLY_KEY, "the key in the Authorization header is read-only");
+    }
+}

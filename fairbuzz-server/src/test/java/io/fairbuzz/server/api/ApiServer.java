@@ -1,0 +1,117 @@
+package io.fairbuzz.server.api;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.server.auth.ClientSecurity;
+import io.fairbuzz.server.auth.KeyFile;
+import io.fairbuzz.server.shard.ShardClient;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** The host API on a loopback port, over scripted shards. {@link #call} checks each exchange against the OpenAPI document. */
+final class ApiServer implements ShardClient, AutoCloseable {
+    static final String ROOM_ID = "r1-0123456789abcdef";
+    static final String ROOM_PATH = "/v1/rooms/" + ROOM_ID;
+
+    final KeyFile keys = KeyFile.generate();
+    final ClientSecurity security = ClientSecurity.fromKeys(keys);
+    final FakeCluster cluster = new FakeCluster(3);
+    final BlockingQueue<HostRequest> shardRequests = new LinkedBlockingQueue<>();
+    volatile Function<HostRequest, CompletableFuture<HostReply>> shard =
+            _ -> CompletableFuture.completedFuture(new HostReply.Created(false));
+    volatile boolean ready = true;
+
+    final HostApi api = new HostApi(
+            this,
+            cluster,
+            cluster,
+            cluster.createTransport("n0"),
+            security,
+            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+            () -> ready);
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final InetSocketAddress address = (InetSocketAddress) new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(new ChannelInitializer<Channel>() {
+                @Override
+                protected void initChannel(Channel channel) {
+                    api.configurePipeline(channel.pipeline().addLast(new HttpServerCodec()));
+                }
+            })
+            .bind("127.0.0.1", 0)
+            .syncUninterruptibly()
+            .channel()
+            .localAddress();
+
+    void setReply(HostReply reply) {
+        shard = _ -> CompletableFuture.completedFuture(reply);
+    }
+
+    HttpResponse<String> call(String method, String target, String body) throws Exception {
+        HttpResponse<String> response = callWithKey(keys.apiKeys().getFirst(), method, target, body);
+        OpenApiDocument.assertExchange(
+                method,
+                response.uri().getRawPath(),
+                body,
+                response.statusCode(),
+                response.headers().firstValue("content-type").orElse(""),
+                response.body());
+        return response;
+    }
+
+    HttpResponse<String> callWithKey(String apiKey, String method, String target, String body) throws Exception {
+        return client.send(
+                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + address.getPort() + target))
+                        .header("Authorization", "Bearer " + apiKey)
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+
+    Socket openSocket() throws IOException {
+        Socket socket = new Socket(address.getAddress(), address.getPort());
+        socket.setSoTimeout(20_000);
+        return socket;
+    }
+
+    @Override
+    public CompletableFuture<HostReply> sendRequest(int shardId, HostRequest request) {
+        shardRequests.add(request);
+        return shard.apply(request);
+    }
+
+    @Override
+    public CompletableFuture<HostReply> readLocalRuling(int shardId, HostRequest.GetRuling request) {
+        return shard.apply(request);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        api.close();
+    }
+}

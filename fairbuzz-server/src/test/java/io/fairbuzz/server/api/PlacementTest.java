@@ -1,0 +1,90 @@
+package io.fairbuzz.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.model.RoomIds;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+    private final FakeCluster cluster = new FakeCluster(8);
+    private final EndpointSelector selector = new EndpointSelector(cluster);
+    private final Random random = new Random(1);
+
+    @Test
+    void balancesRoomsExactlyWhicheverNodesAreCalled() {
+        List<RoomPlacer> placers = cluster.getMembers().stream()
+                .map(member -> new RoomPlacer(cluster, cluster.createTransport(member.nodeId())))
+                .toList();
+        assertThat(countValues(Stream.generate(() -> placers.get(random.nextInt(8))
+                                        .selectShard()
+                                        .join())
+                                .limit(800))
+                        .values())
+                .hasSize(8)
+                .containsOnly(100L);
+    }
+
+    @Test
+    void placesRoomsWithoutTheCounterNode() {
+        RoomPlacer placer = new RoomPlacer(cluster, cluster.createTransport("n5"));
+        assertThat(Stream.generate(() -> placer.selectShard().join()).limit(8))
+                .containsExactlyInAnyOrderElementsOf(cluster.getShardIds());
+    }
+
+    @Test
+    void sendsASmallRoomToItsLeaderWithVaryingFallbacks() {
+        assertThat(Stream.generate(() -> selector.selectEndpoints(RoomIds.createRoomId(1, random), 61))
+                        .limit(50)
+                        .distinct())
+                .containsExactlyInAnyOrder(createUrls(1, 2, 3), createUrls(1, 3, 2));
+    }
+
+    @Test
+    void listsUnavailableReplicasLast() {
+        cluster.deadNodeIds.add("n1");
+        cluster.drainingNodeIds.add("n2");
+        List<String> endpoints = selector.selectEndpoints(ApiServer.ROOM_ID, 0);
+        assertThat(endpoints).hasSize(5).doesNotHaveDuplicates().startsWith("ws://n3/v1/play");
+        assertThat(endpoints.subList(3, 5)).isEqualTo(createUrls(1, 2));
+    }
+
+    @Test
+    void startsAWelcomeWithTheConnectedNode() {
+        assertThat(selector.selectEndpoints(ApiServer.ROOM_ID, "n6"))
+                .startsWith("ws://n6/v1/play")
+                .containsAll(createUrls(1, 2, 3));
+    }
+
+    @Test
+    void spreadsALargeRoomAndItsFallbacksOverAllNodes() {
+        List<List<String>> endpoints = LongStream.range(0, 10_000)
+                .mapToObj(ordinal -> selector.selectEndpoints(ApiServer.ROOM_ID, ordinal))
+                .toList();
+        assertThat(endpoints).allMatch(urls -> urls.containsAll(createUrls(1, 2, 3)));
+        assertThat(countValues(endpoints.stream().map(List::getFirst)).values())
+                .hasSize(8)
+                .allSatisfy(count -> assertThat(count).isBetween(1_200L, 1_410L));
+        assertThat(endpoints.stream()
+                        .filter(urls -> urls.getFirst().contains("n5"))
+                        .map(urls -> urls.get(1))
+                        .distinct())
+                .hasSize(7);
+    }
+
+    private static <T> Map<T, Long> countValues(Stream<T> values) {
+        return values.collect(Collectors.groupingBy(value -> value, Collectors.counting()));
+    }
+
+    private static List<String> createUrls(int... nodeIndexes) {
+        return IntStream.of(nodeIndexes)
+                .mapToObj(index -> "ws://n" + index + "/v1/play")
+                .toList();
+    }
+}

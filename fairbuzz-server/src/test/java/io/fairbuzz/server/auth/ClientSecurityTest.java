@@ -1,0 +1,208 @@
+package io.fairbuzz.server.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
+import java.util.List;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClientSecurityTest {
+    private static final String HEADER = "{\"alg\":\"HS256\"}";
+    private static final String CLAIMS = "{\"sub\":\"ana\",\"room_id\":\"r\",\"exp\":9999999999}";
+    private static final PlayerIdentity IDENTITY = new PlayerIdentity("r", "ana");
+
+    private final KeyFile keys = KeyFile.generate();
+
+    @TempDir
+    private Path directory;
+
+    private Path keysFile;
+
+    @AutoClose
+    private ClientSecurity security;
+
+    @BeforeEach
+    void startSecurity() throws IOException {
+        keysFile = directory.resolve("keys.json");
+        keys.write(keysFile);
+        security = ClientSecurity.start(
+                new ClientSecurityConfig(keysFile, null, null, false), InetAddress.getLoopbackAddress());
+    }
+
+    @Test
+    void acceptsATokenMintedWithoutAJwtLibrary() throws Exception {
+        assertThat(security.verifyPlayerToken(mintToken(HEADER, CLAIMS))).isEqualTo(IDENTITY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'sub':'ana','room_id':'r'}",
+                "{'sub':'ana','room_id':'r','exp':1}",
+                "{'sub':'ana','exp':9999999999}",
+                "{'sub':'','room_id':'r','exp':9999999999}",
+                "{'sub':'ana','room_id':1,'exp':9999999999}",
+                "{'sub':'ana','room_id':'r','exp':9999999999,'nbf':9999999998}",
+                "null"
+            })
+    void rejectsInvalidClaims(String claims) throws Exception {
+        assertThat(security.verifyPlayerToken(mintToken(HEADER, claims.replace('\'', '"'))))
+                .isNull();
+    }
+
+    @Test
+    void rejectsForgedTokens() throws Exception {
+        assertThat(List.of(
+                        "",
+                        "a.b.c",
+                        encodePart("{\"alg\":\"none\"}".getBytes(UTF_8)) + "." + encodePart(CLAIMS.getBytes(UTF_8))
+                                + ".",
+                        mintToken("null", CLAIMS),
+                        mintToken("{\"alg\":\"RS256\"}", CLAIMS),
+                        ClientSecurity.fromKeys(KeyFile.generate()).issuePlayerToken("r", "ana", Duration.ofHours(1))))
+                .map(security::verifyPlayerToken)
+                .containsOnlyNulls();
+    }
+
+    @Test
+    void rotatesKeysWithOverlap() throws IOException {
+        String oldToken = security.issuePlayerToken("r", "ana", Duration.ofHours(1));
+        String oldApiKey = keys.apiKeys().getFirst();
+        KeyFile newKeys = KeyFile.generate();
+        new KeyFile(
+                        1,
+                        List.of(newKeys.apiKeys().getFirst(), oldApiKey),
+                        List.of(),
+                        List.of(newKeys.tokenKeys().getFirst(), keys.tokenKeys().getFirst()),
+                        keys.stampKey())
+                .write(keysFile);
+        security.reloadFiles();
+        String newToken = security.issuePlayerToken("r", "ana", Duration.ofHours(1));
+        assertThat(List.of(oldToken, newToken)).map(security::verifyPlayerToken).containsOnly(IDENTITY);
+        assertThat(List.of(oldApiKey, newKeys.apiKeys().getFirst()))
+                .map(security::getAccess)
+                .containsOnly(Access.WRITE);
+
+        newKeys.write(keysFile);
+        security.reloadFiles();
+        assertThat(List.of(oldToken, newToken)).map(security::verifyPlayerToken).containsExactly(null, IDENTITY);
+        assertThat(security.getAccess(oldApiKey)).isEqualTo(Access.PUBLIC);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "null",
+                "{}",
+                "{\"version\":1,\"api_keys\":[topsecret]}",
+                "{\"version\":1,\"api_keys\":[\"topsecret\"]}",
+                "{\"version\":1,\"api_keys\":\"topsecret\"}"
+            })
+    void keepsItsKeysAfterAnInvalidFileAndQuotesNoSecret(String content) throws IOException {
+        Files.writeString(keysFile, content);
+        security.reloadFiles();
+        assertThat(security.hasReloadFailure()).isTrue();
+        assertThat(security.getAccess(keys.apiKeys().getFirst())).isEqualTo(Access.WRITE);
+        assertThatThrownBy(() -> KeyFile.read(keysFile))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining(keysFile.toString())
+                .hasMessageNotContaining("topsecret");
+    }
+
+    @Test
+    void refusesPlaintextBeyondLoopbackWithoutAProxy() throws IOException {
+        InetAddress wildcard = InetAddress.ofLiteral("0.0.0.0");
+        assertThatThrownBy(() -> ClientSecurity.start(new ClientSecurityConfig(keysFile, null, null, false), wildcard))
+                .hasMessageContainingAll("plaintext on 0.0.0.0", "client.behind_tls_proxy");
+        ClientSecurity.start(new ClientSecurityConfig(keysFile, null, null, true), wildcard)
+                .close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EC,256,SHA256withECDSA", "RSA,2048,SHA256withRSA"})
+    void reloadsACertificateOnlyWithItsPrivateKey(String algorithm, int keyBits, String signatureAlgorithm)
+            throws Exception {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+        generator.initialize(keyBits);
+        KeyPair oldPair = generator.generateKeyPair();
+        KeyPair newPair = generator.generateKeyPair();
+        try (ClientSecurity tls = ClientSecurity.start(
+                new ClientSecurityConfig(
+                        keysFile, writeCertificate(oldPair, signatureAlgorithm), writePrivateKey(oldPair), false),
+                InetAddress.getLoopbackAddress())) {
+            SslContext oldContext = tls.getTlsContextSupplier().get();
+            writeCertificate(newPair, signatureAlgorithm);
+            tls.reloadFiles();
+            assertThat(tls.getTlsContextSupplier().get()).isSameAs(oldContext);
+            writePrivateKey(newPair);
+            tls.reloadFiles();
+            assertThat(tls.getTlsContextSupplier().get()).isNotSameAs(oldContext);
+            assertThat(tls.hasReloadFailure()).isFalse();
+        }
+    }
+
+    private Path writeCertificate(KeyPair pair, String signatureAlgorithm) throws Exception {
+        X500Name name = new X500Name("CN=localhost");
+        return writePem(
+                "certificate.pem",
+                new JcaX509v3CertificateBuilder(
+                                name,
+                                BigInteger.ONE,
+                                Date.from(Instant.EPOCH),
+                                Date.from(Instant.now().plusSeconds(3_600)),
+                                name,
+                                pair.getPublic())
+                        .build(new JcaContentSignerBuilder(signatureAlgorithm).build(pair.getPrivate())));
+    }
+
+    private Path writePrivateKey(KeyPair pair) throws IOException {
+        return writePem("key.pem", new JcaPKCS8Generator(pair.getPrivate(), null));
+    }
+
+    private Path writePem(String fileName, Object content) throws IOException {
+        Path file = directory.resolve(fileName);
+        try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+            writer.writeObject(content);
+        }
+        return file;
+    }
+
+    private String mintToken(String header, String claims) throws GeneralSecurityException {
+        String signedPart = encodePart(header.getBytes(UTF_8)) + "." + encodePart(claims.getBytes(UTF_8));
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec(keys.tokenKeys().getFirst().getBytes(UTF_8), "HmacSHA256"));
+        return signedPart + "." + encodePart(mac.doFinal(signedPart.getBytes(UTF_8)));
+    }
+
+    private static String encodePart(byte[] bytes) {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+}
