@@ -1,29 +1,28 @@
 package io.fairbuzz.loadtest.faults;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fairbuzz.protocol.cluster.ClusterManifest;
+import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.RoomState;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** The node processes of a local cluster. Keeps each {@code pid} in the manifest current. Thread-safe. */
 public final class ClusterProcesses implements AutoCloseable {
-    private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
 
     private final Path manifestPath;
-    private final JsonNode manifest;
+    private final List<NodeEntry> manifestEntries;
     private final String apiKey;
     private final List<NodeProcess> nodes;
     private final HttpClient httpClient =
@@ -31,16 +30,19 @@ public final class ClusterProcesses implements AutoCloseable {
 
     public ClusterProcesses(Path manifestPath) throws IOException {
         this.manifestPath = manifestPath.toAbsolutePath();
-        this.manifest = JSON.readTree(manifestPath.toFile());
-        this.apiKey = manifest.required("api_key").asText();
-        this.nodes = manifest.required("nodes")
-                .valueStream()
-                .map(entry -> new NodeProcess(entry, pid -> storePid((ObjectNode) entry, pid)))
-                .toList();
+        ClusterManifest manifest = ClusterManifest.readFile(manifestPath);
+        this.manifestEntries = new ArrayList<>(manifest.nodes());
+        this.apiKey = manifest.apiKey();
+        this.nodes = manifest.nodes().stream().map(entry -> new NodeProcess(entry, pid -> storePid(entry.nodeId(), pid))).toList();
     }
 
     public List<NodeProcess> getNodes() {
         return nodes;
+    }
+
+    public NodeProcess getNode(String nodeId) {
+        return nodes.stream().filter(node -> node.getNodeId().equals(nodeId)).findFirst()
+            .orElseThrow(() -> new IllegalArgumentException(manifestPath + " has no node " + nodeId));
     }
 
     /** Returns the node that serves {@code endpoint}, an HTTP or WebSocket URL. */
@@ -54,12 +56,9 @@ public final class ClusterProcesses implements AutoCloseable {
     /** Returns the primary of {@code roomId} according to the first running node that names one. */
     public Optional<NodeProcess> findPrimary(String roomId) throws IOException, InterruptedException {
         for (NodeProcess node : nodes) {
-            String room = fetchBody(node, "/v1/rooms/" + roomId).orElse("{}");
-            String primaryId = JSON.readTree(room).path("primary").asText();
-            for (NodeProcess candidate : nodes) {
-                if (candidate.getNodeId().equals(primaryId)) {
-                    return Optional.of(candidate);
-                }
+            Optional<byte[]> room = fetchBody(node, "/v1/rooms/" + roomId);
+            if (room.isPresent()) {
+                return Optional.of(getNode(HostJson.decode(room.get(), RoomState.class).primary()));
             }
         }
         return Optional.empty();
@@ -87,7 +86,7 @@ public final class ClusterProcesses implements AutoCloseable {
     }
 
     /** Returns the body of a 200 response, or nothing for another status or an unreachable node. */
-    private Optional<String> fetchBody(NodeProcess node, String route) throws InterruptedException {
+    private Optional<byte[]> fetchBody(NodeProcess node, String route) throws InterruptedException {
         if (!node.isRunning()) {
             return Optional.empty();
         }
@@ -96,20 +95,17 @@ public final class ClusterProcesses implements AutoCloseable {
                 .timeout(REQUEST_TIMEOUT)
                 .build();
         try {
-            HttpResponse<String> response = httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+            HttpResponse<byte[]> response = httpClient.send(request, HttpResponse.BodyHandlers.ofByteArray());
             return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
         } catch (IOException unreachable) {
             return Optional.empty();
         }
     }
 
-    private synchronized void storePid(ObjectNode manifestEntry, long pid) {
-        manifestEntry.put("pid", pid);
+    private synchronized void storePid(String nodeId, long pid) {
+        manifestEntries.replaceAll(entry -> entry.nodeId().equals(nodeId) ? new NodeEntry(nodeId, pid, entry.httpUrl(), entry.dataDir(), entry.command()) : entry);
         try {
-            // createTempFile uses mode 0600, which the API key requires.
-            Path temporaryFile = Files.createTempFile(manifestPath.resolveSibling("."), "cluster", ".tmp");
-            JSON.writerWithDefaultPrettyPrinter().writeValue(temporaryFile.toFile(), manifest);
-            Files.move(temporaryFile, manifestPath, StandardCopyOption.ATOMIC_MOVE);
+            new ClusterManifest(apiKey, manifestEntries).writeFile(manifestPath);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot store pid=" + pid + " in " + manifestPath, e);
         }

@@ -1,6 +1,6 @@
 package io.fairbuzz.loadtest.faults;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -28,18 +28,14 @@ public final class NodeProcess {
     private int killCount;
     private Duration killedCpuTime = Duration.ZERO;
 
-    NodeProcess(JsonNode manifestEntry, LongConsumer pidListener) {
-        this.nodeId = manifestEntry.required("node_id").asText();
-        this.httpUrl = URI.create(manifestEntry.required("http_url").asText());
-        this.dataDirectory = Path.of(manifestEntry.required("data_dir").asText());
-        this.manifestCommand = manifestEntry
-                .required("command")
-                .valueStream()
-                .map(JsonNode::asText)
-                .toList();
+    NodeProcess(NodeEntry manifestEntry, LongConsumer pidListener) {
+        this.nodeId = manifestEntry.nodeId();
+        this.httpUrl = URI.create(manifestEntry.httpUrl());
+        this.dataDirectory = Path.of(manifestEntry.dataDir());
+        this.manifestCommand = manifestEntry.command();
         this.pidListener = pidListener;
         this.command = manifestCommand;
-        this.process = ProcessHandle.of(manifestEntry.required("pid").asLong()).orElse(null);
+        this.process = ProcessHandle.of(manifestEntry.pid()).orElse(null);
     }
 
     public String getNodeId() {
