@@ -6,6 +6,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,10 @@ public final class NodeProcess {
     /** Sets the command line of later restarts. */
     public synchronized void setCommand(List<String> command) {
         this.command = List.copyOf(command);
+    }
+
+    public synchronized long getPid() {
+        return Objects.requireNonNull(process, "the manifest's pid names no process").pid();
     }
 
     public synchronized boolean isAlive() {
