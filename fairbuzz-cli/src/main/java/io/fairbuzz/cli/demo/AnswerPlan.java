@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param reportedMs the time that the answer states
  * @param copyCount how many copies of the answer are sent
  */
-public record AnswerPlan(int reactionMs, int reportedMs, int copyCount, @Nullable String choice) {
+public record AnswerPlan(
+        int reactionMs,
+        int reportedMs,
+        int copyCount,
+        @Nullable String choice) {
     /** Returns an honest answer that is sent once. */
     public static AnswerPlan of(int reactionMs) {
         return new AnswerPlan(reactionMs, reactionMs, 1, null);

@@ -19,17 +19,23 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "demo",
-        description = "Play simulated questions on a temporary 3-node cluster, crash its primary, and check the rulings.")
+        description =
+                "Play simulated questions on a temporary 3-node cluster, crash its primary, and check the rulings.")
 public final class DemoCommand implements Callable<Integer> {
     private static final int NODE_COUNT = 3;
 
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--serve", description = "Keep the cluster up afterward, with simulated opponents for the browser pages.")
+    @Option(
+            names = "--serve",
+            description = "Keep the cluster up afterward, with simulated opponents for the browser pages.")
     private boolean serve;
 
-    @Option(names = "--base-port", paramLabel = "P", description = "The first of 12 loopback ports. Default: free ports.")
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "The first of 12 loopback ports. Default: free ports.")
     private int basePort = LocalClusterOptions.ANY_FREE_PORTS;
 
     /** Set after a failure, so that the node logs outlive the process. */
@@ -40,7 +46,8 @@ public final class DemoCommand implements Callable<Integer> {
         DemoPrinter printer = new DemoPrinter(spec.commandLine().getOut());
         Path directory = Files.createTempDirectory("fairbuzz-demo");
         printer.printHeading("Starting " + NODE_COUNT + " Fairbuzz nodes in " + directory);
-        DemoCluster cluster = DemoCluster.start(LocalClusterOptions.of(directory, NODE_COUNT).withBasePort(basePort));
+        DemoCluster cluster =
+                DemoCluster.start(LocalClusterOptions.of(directory, NODE_COUNT).withBasePort(basePort));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(cluster, directory, printer)));
         cluster.getNodes().forEach(node -> printer.printLine(node + "  " + node.getHttpUrl()));
 
@@ -66,8 +73,10 @@ public final class DemoCommand implements Callable<Integer> {
         SimulatedRoom room = DemoScript.createRoom(cluster);
         URI baseUrl = cluster.getNodes().getFirst().getHttpUrl();
         String apiKey = URLEncoder.encode(cluster.launcher().getManifest().apiKey(), UTF_8);
-        printer.printLine("Player    " + baseUrl + "/play#token=" + URLEncoder.encode(room.createGrant("you").token(), UTF_8));
-        printer.printLine("Host      " + baseUrl + "/host#api_key=" + apiKey + "&room_id=" + URLEncoder.encode(room.getRoomId(), UTF_8));
+        printer.printLine("Player    " + baseUrl + "/play#token="
+                + URLEncoder.encode(room.createGrant("you").token(), UTF_8));
+        printer.printLine("Host      " + baseUrl + "/host#api_key=" + apiKey + "&room_id="
+                + URLEncoder.encode(room.getRoomId(), UTF_8));
         printer.printLine("Cluster   " + baseUrl + "/cluster#api_key=" + apiKey);
         printer.printLine("Manifest  " + cluster.launcher().getManifestFile());
         printer.printLine("Press Ctrl-C to stop the cluster and delete its data.");

@@ -39,14 +39,17 @@ record DemoPrinter(PrintWriter output) {
         List<String> rankingRows = formatRankingRows(question, ruling);
         output.println();
         printLine(applyStyle("faint", joinColumns("ARRIVAL ORDER", "FAIRBUZZ RANKING")));
-        printLine(applyStyle("faint", joinColumns(
-                ARRIVAL_FORMAT.formatted("#", "player", "link", "arrived"),
-                RANKING_FORMAT.formatted("#", "player", "reaction", ""))));
+        printLine(applyStyle(
+                "faint",
+                joinColumns(
+                        ARRIVAL_FORMAT.formatted("#", "player", "link", "arrived"),
+                        RANKING_FORMAT.formatted("#", "player", "reaction", ""))));
         for (int index = 0; index < arrivals.size(); index++) {
             PlayerHistory history = arrivals.get(index);
             long arrivedMs = (history.arrivalMicros.getFirst() - question.openedMicros()) / 1000;
             printLine(joinColumns(
-                    ARRIVAL_FORMAT.formatted(index + 1, history.profile.playerId(), history.profile.rttMs() + " ms", arrivedMs + " ms"),
+                    ARRIVAL_FORMAT.formatted(
+                            index + 1, history.profile.playerId(), history.profile.rttMs() + " ms", arrivedMs + " ms"),
                     index < rankingRows.size() ? rankingRows.get(index) : ""));
         }
         output.println();
@@ -54,7 +57,11 @@ record DemoPrinter(PrintWriter output) {
         String winnerId = ruling.winner();
         if (winnerId != null && !winnerId.equals(firstArrival.playerId())) {
             printLine("%s (%d ms link) beats %s (%d ms link), whose packet came first."
-                    .formatted(winnerId, question.getHistory(winnerId).profile.rttMs(), firstArrival.playerId(), firstArrival.rttMs()));
+                    .formatted(
+                            winnerId,
+                            question.getHistory(winnerId).profile.rttMs(),
+                            firstArrival.playerId(),
+                            firstArrival.rttMs()));
         }
     }
 
@@ -64,12 +71,14 @@ record DemoPrinter(PrintWriter output) {
             boolean isWinner = entry.playerId().equals(ruling.winner());
             int copyCount = question.getHistory(entry.playerId()).arrivalMicros.size();
             String note = isWinner ? "winner" : copyCount > 1 ? "sent " + copyCount + " times" : "";
-            String row = RANKING_FORMAT.formatted(entry.rank(), entry.playerId(), entry.reactionUs() / 1000 + " ms", note);
+            String row =
+                    RANKING_FORMAT.formatted(entry.rank(), entry.playerId(), entry.reactionUs() / 1000 + " ms", note);
             rows.add(isWinner ? applyStyle("bold,green", row) : row);
         }
         for (PlayerHistory history : question.histories()) {
             if (history.replies.getFirst() instanceof ServerMessage.Refusal refusal) {
-                rows.add(applyStyle("red", RANKING_FORMAT.formatted("-", history.profile.playerId(), "refused", refusal.reason())));
+                rows.add(applyStyle(
+                        "red", RANKING_FORMAT.formatted("-", history.profile.playerId(), "refused", refusal.reason())));
             }
         }
         return rows;

@@ -38,7 +38,10 @@ final class DemoScript {
         SimulatedRoom room = new SimulatedRoom(cluster);
         List<NodeProcess> nodes = cluster.getNodes();
         for (int index = 0; index < PLAYERS.size(); index++) {
-            room.addPlayer(PLAYERS.get(index), nodes.get(index % nodes.size()), cluster.players().getConnector());
+            room.addPlayer(
+                    PLAYERS.get(index),
+                    nodes.get(index % nodes.size()),
+                    cluster.players().getConnector());
         }
         room.waitUntilSeated();
         return room;
@@ -68,13 +71,15 @@ final class DemoScript {
         primary.pause();
         Thread.sleep(PAUSE_DURATION);
         primary.resume();
-        printer.printFault("Paused the primary, " + primary + ", for " + PAUSE_DURATION.toMillis() + " ms as answers arrived (SIGSTOP).");
+        printer.printFault("Paused the primary, " + primary + ", for " + PAUSE_DURATION.toMillis()
+                + " ms as answers arrived (SIGSTOP).");
         printResult(question);
     }
 
     private void playPrimaryCrashBeforeRuling() throws IOException, InterruptedException {
         NodeProcess primary = room.getPrimary();
-        ScriptedQuestion question = openQuestion("the primary crashes during the question", planAnswers(248, 270, 322, 265, 229));
+        ScriptedQuestion question =
+                openQuestion("the primary crashes during the question", planAnswers(248, 270, 322, 265, 229));
         Polling.waitUntil(question.histories().getFirst()::hasReply, "the first receipt", TIMEOUT);
         primary.kill();
         printer.printFault("Killed the primary, " + primary + ", after the first receipt (SIGKILL).");
@@ -84,12 +89,14 @@ final class DemoScript {
 
     private void playPrimaryCrashAfterRuling() throws IOException, InterruptedException {
         NodeProcess primary = room.getPrimary();
-        ScriptedQuestion question = openQuestion("the primary crashes once a player has the ruling", planAnswers(288, 256, 301, 219, 243));
+        ScriptedQuestion question =
+                openQuestion("the primary crashes once a player has the ruling", planAnswers(288, 256, 301, 219, 243));
         PlayerHistory reader = question.histories().getFirst();
         Polling.waitUntil(reader::hasRuling, "the first ruling", TIMEOUT);
         primary.kill();
         primary.wipeDisk();
-        printer.printLine(reader.profile.playerId() + " read the ruling with digest " + abbreviateDigest(reader.rulings.getFirst().digest()) + ".");
+        printer.printLine(reader.profile.playerId() + " read the ruling with digest "
+                + abbreviateDigest(reader.rulings.getFirst().digest()) + ".");
         printer.printFault("Killed the primary, " + primary + ", and erased its disk.");
         Ruling ruling = printResult(question);
         printer.printLine("The other nodes serve the ruling with digest " + abbreviateDigest(ruling.digest()) + ".");

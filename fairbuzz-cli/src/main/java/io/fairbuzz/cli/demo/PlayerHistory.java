@@ -33,6 +33,7 @@ public final class PlayerHistory {
 
     @Override
     public String toString() {
-        return profile.playerId() + " sent " + arrivalMicros.size() + " answers and read " + replies + " and " + rulings;
+        return profile.playerId() + " sent " + arrivalMicros.size() + " answers and read " + replies + " and "
+                + rulings;
     }
 }

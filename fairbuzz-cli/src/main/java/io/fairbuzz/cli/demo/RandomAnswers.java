@@ -15,11 +15,16 @@ final class RandomAnswers {
     /** Draws a buzz of 300 to 900 ms or, if the prompt has {@code choices}, one of them after 1.2 to 3 s. */
     static AnswerPlan drawPlan(ServerMessage.Prompt prompt) {
         RandomGenerator random = ThreadLocalRandom.current();
-        JsonNode choices = HostJson.decode(prompt.promptJson().getBytes(UTF_8), JsonNode.class).path("choices");
+        JsonNode choices = HostJson.decode(prompt.promptJson().getBytes(UTF_8), JsonNode.class)
+                .path("choices");
         if (!choices.isArray() || choices.isEmpty()) {
             return AnswerPlan.of(random.nextInt(300, 900));
         }
         int reactionMs = random.nextInt(1200, 3000);
-        return new AnswerPlan(reactionMs, reactionMs, 1, choices.get(random.nextInt(choices.size())).asText());
+        return new AnswerPlan(
+                reactionMs,
+                reactionMs,
+                1,
+                choices.get(random.nextInt(choices.size())).asText());
     }
 }

@@ -26,16 +26,20 @@ public record ScriptedQuestion(int number, long openedMicros, List<PlayerHistory
     public List<String> findViolations(Ruling ruling) {
         List<String> violations = new ArrayList<>();
         List<TopEntry> expectedRanking = new ArrayList<>();
-        for (PlayerHistory history : histories.stream().sorted(Comparator.comparingInt(entry -> entry.plan.reactionMs())).toList()) {
+        for (PlayerHistory history : histories.stream()
+                .sorted(Comparator.comparingInt(entry -> entry.plan.reactionMs()))
+                .toList()) {
             long reactionMicros = history.plan.reactionMs() * 1000L;
             boolean isHonest = history.plan.isHonest();
             if (isHonest) {
-                expectedRanking.add(new TopEntry(expectedRanking.size() + 1, history.profile.playerId(), reactionMicros));
+                expectedRanking.add(
+                        new TopEntry(expectedRanking.size() + 1, history.profile.playerId(), reactionMicros));
             }
             boolean repliesMatch = history.replies.stream()
                     .allMatch(reply -> isHonest
                             ? reply.equals(new ServerMessage.Receipt(number, reactionMicros))
-                            : reply instanceof ServerMessage.Refusal refusal && refusal.reason().equals("exceeds_round_trip"));
+                            : reply instanceof ServerMessage.Refusal refusal
+                                    && refusal.reason().equals("exceeds_round_trip"));
             boolean rulingsMatch = history.rulings.stream().distinct().count() == 1
                     && history.rulings.getFirst().digest().equals(ruling.digest())
                     && history.rulings.getFirst().you().status().equals(isHonest ? "ranked" : "refused");

@@ -20,10 +20,7 @@ final class SimulatedPlayer implements PlayerListener, LinkObserver {
     private final Scheduler scheduler;
     private final Map<Integer, ScriptedQuestion> questionsByNumber;
 
-    SimulatedPlayer(
-            PlayerProfile profile,
-            Scheduler scheduler,
-            Map<Integer, ScriptedQuestion> questionsByNumber) {
+    SimulatedPlayer(PlayerProfile profile, Scheduler scheduler, Map<Integer, ScriptedQuestion> questionsByNumber) {
         this.profile = profile;
         this.scheduler = scheduler;
         this.questionsByNumber = questionsByNumber;
@@ -56,9 +53,12 @@ final class SimulatedPlayer implements PlayerListener, LinkObserver {
     @Override
     public void onRead(DelayedConnection connection, ServerMessage message, long delayMicros) {
         switch (message) {
-            case ServerMessage.Receipt receipt -> updateHistory(receipt.question(), history -> history.replies.add(receipt));
-            case ServerMessage.Refusal refusal -> updateHistory(refusal.question(), history -> history.replies.add(refusal));
-            case ServerMessage.Ruling ruling -> updateHistory(ruling.question(), history -> history.rulings.add(ruling));
+            case ServerMessage.Receipt receipt ->
+                updateHistory(receipt.question(), history -> history.replies.add(receipt));
+            case ServerMessage.Refusal refusal ->
+                updateHistory(refusal.question(), history -> history.replies.add(refusal));
+            case ServerMessage.Ruling ruling ->
+                updateHistory(ruling.question(), history -> history.rulings.add(ruling));
             default -> {}
         }
     }

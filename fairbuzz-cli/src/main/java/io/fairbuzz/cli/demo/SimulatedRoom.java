@@ -52,7 +52,8 @@ public final class SimulatedRoom {
     public void addPlayer(PlayerProfile profile, NodeProcess gateway, Connector transport) {
         PlayerGrant grant = createGrant(profile.playerId());
         List<String> endpoints = grant.endpoints().stream()
-                .sorted(Comparator.comparing(endpoint -> cluster.processes().getNodeByEndpoint(URI.create(endpoint)) != gateway))
+                .sorted(Comparator.comparing(
+                        endpoint -> cluster.processes().getNodeByEndpoint(URI.create(endpoint)) != gateway))
                 .toList();
         SimulatedPlayer player = new SimulatedPlayer(profile, cluster.players(), questionsByNumber);
         Connector link = new DelayedConnector(transport, cluster.players(), _ -> profile.rttMs() * 1000L / 2, player);
@@ -62,7 +63,8 @@ public final class SimulatedRoom {
     }
 
     public void waitUntilSeated() throws IOException, InterruptedException {
-        Polling.waitUntil(() -> players.stream().allMatch(player -> player.firstWelcome.isDone()), "every welcome", TIMEOUT);
+        Polling.waitUntil(
+                () -> players.stream().allMatch(player -> player.firstWelcome.isDone()), "every welcome", TIMEOUT);
     }
 
     /** Opens the next question. {@code plans} has one element for each player, in the order of {@link #addPlayer}. */
@@ -70,7 +72,8 @@ public final class SimulatedRoom {
         List<PlayerHistory> histories = IntStream.range(0, profiles.size())
                 .mapToObj(index -> new PlayerHistory(profiles.get(index), plans.get(index)))
                 .toList();
-        ScriptedQuestion question = new ScriptedQuestion(questionsByNumber.size() + 1, cluster.players().getTimeMicros(), histories);
+        ScriptedQuestion question = new ScriptedQuestion(
+                questionsByNumber.size() + 1, cluster.players().getTimeMicros(), histories);
         questionsByNumber.put(question.number(), question);
         QuestionBody body = QuestionBody.of(Map.of("text", "Buzz!")).withAnswerWindowMs(ANSWER_WINDOW_MS);
         cluster.host().openQuestion(roomId, question.number(), body).join();
@@ -80,13 +83,15 @@ public final class SimulatedRoom {
     /** Waits until every player has read a reply and a ruling, and returns the ruling from the host API. */
     public Ruling awaitRuling(ScriptedQuestion question) throws IOException, InterruptedException {
         for (PlayerHistory history : question.histories()) {
-            String description = "the reply and ruling of " + history.profile.playerId() + " for question " + question.number();
+            String description =
+                    "the reply and ruling of " + history.profile.playerId() + " for question " + question.number();
             Polling.waitUntil(() -> history.hasReply() && history.hasRuling(), description, TIMEOUT);
         }
         return cluster.host()
                 .getRuling(roomId, question.number())
                 .join()
-                .orElseThrow(() -> new IOException("202 for question " + question.number() + " after players saw its ruling"));
+                .orElseThrow(() ->
+                        new IOException("202 for question " + question.number() + " after players saw its ruling"));
     }
 
     public String getRulingPath(ScriptedQuestion question) {
@@ -100,10 +105,15 @@ public final class SimulatedRoom {
         String target = getRulingPath(question) + "?replica=local";
         List<HostResponse> responses = new ArrayList<>();
         for (NodeProcess node : cluster.getNodes()) {
-            Polling.waitUntil(() -> cluster.sendGet(node, target).status() != 503, "the ruling on node " + node, TIMEOUT);
+            Polling.waitUntil(
+                    () -> cluster.sendGet(node, target).status() != 503, "the ruling on node " + node, TIMEOUT);
             responses.add(cluster.sendGet(node, target));
         }
-        if (responses.stream().map(response -> ByteBuffer.wrap(response.body())).distinct().count() > 1
+        if (responses.stream()
+                                .map(response -> ByteBuffer.wrap(response.body()))
+                                .distinct()
+                                .count()
+                        > 1
                 || !responses.getFirst().decodeBody(Ruling.class).equals(ruling)) {
             violations.add("the nodes store different rulings for question " + question.number());
         }

@@ -63,14 +63,19 @@ abstract class FaultFixture {
     /** Seats player {@code pI} on {@code gateways[I % size]}. Player {@code p0} has a 900 ms link, the others 15 ms. */
     static void seatPlayers(SimulatedRoom room, List<NodeProcess> gateways, Connector transport) throws Exception {
         for (int index = 0; index < PLAYER_COUNT; index++) {
-            room.addPlayer(new PlayerProfile("p" + index, index == 0 ? 900 : 15), gateways.get(index % gateways.size()), transport);
+            room.addPlayer(
+                    new PlayerProfile("p" + index, index == 0 ? 900 : 15),
+                    gateways.get(index % gateways.size()),
+                    transport);
         }
         room.waitUntilSeated();
     }
 
     /** Opens a question that {@code p0} wins, with the last answer to arrive. */
     static ScriptedQuestion openQuestion(SimulatedRoom room) {
-        return room.openQuestion(IntStream.range(0, PLAYER_COUNT).mapToObj(index -> AnswerPlan.of(200 + 10 * index)).toList());
+        return room.openQuestion(IntStream.range(0, PLAYER_COUNT)
+                .mapToObj(index -> AnswerPlan.of(200 + 10 * index))
+                .toList());
     }
 
     /** Opens a question, and returns when a fast link has its receipt and the winning answer is still in flight. */

@@ -36,7 +36,8 @@ class GatewayFailureIT extends FaultFixture {
         room.awaitRuling(question);
 
         assertThat(closeCodes).containsOnly(4002);
-        assertThat(cluster.sendGet(gateway, room.getRulingPath(question)).status()).isEqualTo(503);
+        assertThat(cluster.sendGet(gateway, room.getRulingPath(question)).status())
+                .isEqualTo(503);
         network.reconnectNode(gateway);
         assertPromisesHeld(room, question);
     }
@@ -60,7 +61,11 @@ class GatewayFailureIT extends FaultFixture {
     void waitsForPlayersWhenCutOffFromClientsOnly(boolean beforePrompt) throws Exception {
         try (TcpProxy proxy = new TcpProxy(gateway.getHttpUrl().getPort())) {
             String authority = gateway.getHttpUrl().getAuthority();
-            seatPlayers(room, List.of(gateway), (endpoint, listener) -> openRecordedConnection(endpoint.replace(authority, proxy.getAddress()), listener));
+            seatPlayers(
+                    room,
+                    List.of(gateway),
+                    (endpoint, listener) ->
+                            openRecordedConnection(endpoint.replace(authority, proxy.getAddress()), listener));
             if (beforePrompt) {
                 proxy.block();
             }

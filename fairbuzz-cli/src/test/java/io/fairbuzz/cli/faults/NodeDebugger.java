@@ -36,8 +36,11 @@ final class NodeDebugger {
         List<Method> methods = machine.classesByName(className).stream()
                 .flatMap(type -> type.methodsByName(methodName).stream())
                 .toList();
-        assertThat(methods).as("loaded methods named %s.%s", className, methodName).hasSize(1);
-        BreakpointRequest request = machine.eventRequestManager().createBreakpointRequest(methods.getFirst().location());
+        assertThat(methods)
+                .as("loaded methods named %s.%s", className, methodName)
+                .hasSize(1);
+        BreakpointRequest request = machine.eventRequestManager()
+                .createBreakpointRequest(methods.getFirst().location());
         request.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
         request.addCountFilter(1);
         request.enable();

@@ -74,7 +74,9 @@ class RestartIT extends FaultFixture {
         while (System.nanoTime() - startNanos < OBSERVATION_DURATION.toNanos()) {
             for (NodeProcess node : nodes) {
                 for (String target : List.of(rulingPath, rulingPath + "?replica=local")) {
-                    assertThat(cluster.sendGet(node, target).status()).as("GET %s on %s", target, node).isEqualTo(503);
+                    assertThat(cluster.sendGet(node, target).status())
+                            .as("GET %s on %s", target, node)
+                            .isEqualTo(503);
                 }
             }
         }

@@ -4,7 +4,6 @@ import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.RoomState;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -13,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,7 +33,9 @@ public final class ClusterProcesses implements AutoCloseable {
         ClusterManifest manifest = ClusterManifest.readFile(manifestPath);
         this.manifestEntries = new ArrayList<>(manifest.nodes());
         this.apiKey = manifest.apiKey();
-        this.nodes = manifest.nodes().stream().map(entry -> new NodeProcess(entry, pid -> storePid(entry.nodeId(), pid))).toList();
+        this.nodes = manifest.nodes().stream()
+                .map(entry -> new NodeProcess(entry, pid -> storePid(entry.nodeId(), pid)))
+                .toList();
     }
 
     public List<NodeProcess> getNodes() {
@@ -41,8 +43,10 @@ public final class ClusterProcesses implements AutoCloseable {
     }
 
     public NodeProcess getNode(String nodeId) {
-        return nodes.stream().filter(node -> node.getNodeId().equals(nodeId)).findFirst()
-            .orElseThrow(() -> new IllegalArgumentException(manifestPath + " has no node " + nodeId));
+        return nodes.stream()
+                .filter(node -> node.getNodeId().equals(nodeId))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(manifestPath + " has no node " + nodeId));
     }
 
     /** Returns the node that serves {@code endpoint}, an HTTP or WebSocket URL. */
@@ -58,7 +62,8 @@ public final class ClusterProcesses implements AutoCloseable {
         for (NodeProcess node : nodes) {
             Optional<byte[]> room = fetchBody(node, "/v1/rooms/" + roomId);
             if (room.isPresent()) {
-                return Optional.of(getNode(HostJson.decode(room.get(), RoomState.class).primary()));
+                return Optional.of(
+                        getNode(HostJson.decode(room.get(), RoomState.class).primary()));
             }
         }
         return Optional.empty();
@@ -103,7 +108,9 @@ public final class ClusterProcesses implements AutoCloseable {
     }
 
     private synchronized void storePid(String nodeId, long pid) {
-        manifestEntries.replaceAll(entry -> entry.nodeId().equals(nodeId) ? new NodeEntry(nodeId, pid, entry.httpUrl(), entry.dataDir(), entry.command()) : entry);
+        manifestEntries.replaceAll(entry -> entry.nodeId().equals(nodeId)
+                ? new NodeEntry(nodeId, pid, entry.httpUrl(), entry.dataDir(), entry.command())
+                : entry);
         try {
             new ClusterManifest(apiKey, manifestEntries).writeFile(manifestPath);
         } catch (IOException e) {

@@ -69,7 +69,8 @@ public final class NodeProcess {
     }
 
     public synchronized long getPid() {
-        return Objects.requireNonNull(process, "the manifest's pid names no process").pid();
+        return Objects.requireNonNull(process, "the manifest's pid names no process")
+                .pid();
     }
 
     public synchronized boolean isAlive() {
