@@ -121,7 +121,7 @@ final class DemoScript {
 
     private ScriptedQuestion openQuestion(String title, List<AnswerPlan> plans) {
         printer.printHeading("Question " + (questions.size() + 1) + ": " + title);
-        questions.add(room.openQuestion(plans));
+        questions.add(room.openQuestion(title, plans));
         return questions.getLast();
     }
 

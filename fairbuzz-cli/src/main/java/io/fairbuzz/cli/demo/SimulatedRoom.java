@@ -68,14 +68,14 @@ public final class SimulatedRoom {
     }
 
     /** Opens the next question. {@code plans} has one element for each player, in the order of {@link #addPlayer}. */
-    public ScriptedQuestion openQuestion(List<AnswerPlan> plans) {
+    public ScriptedQuestion openQuestion(String promptText, List<AnswerPlan> plans) {
         List<PlayerHistory> histories = IntStream.range(0, profiles.size())
                 .mapToObj(index -> new PlayerHistory(profiles.get(index), plans.get(index)))
                 .toList();
         ScriptedQuestion question = new ScriptedQuestion(
                 questionsByNumber.size() + 1, cluster.players().getTimeMicros(), histories);
         questionsByNumber.put(question.number(), question);
-        QuestionBody body = QuestionBody.of(Map.of("text", "Buzz!")).withAnswerWindowMs(ANSWER_WINDOW_MS);
+        QuestionBody body = QuestionBody.of(Map.of("text", promptText)).withAnswerWindowMs(ANSWER_WINDOW_MS);
         cluster.host().openQuestion(roomId, question.number(), body).join();
         return question;
     }

@@ -30,6 +30,11 @@ abstract class FaultFixture {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     static final int PLAYER_COUNT = 12;
 
+    /** Player {@code p0} wins, with the last answer to arrive. */
+    static final List<AnswerPlan> ANSWER_PLANS = IntStream.range(0, PLAYER_COUNT)
+            .mapToObj(index -> AnswerPlan.of(200 + 10 * index))
+            .toList();
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
@@ -71,11 +76,8 @@ abstract class FaultFixture {
         room.waitUntilSeated();
     }
 
-    /** Opens a question that {@code p0} wins, with the last answer to arrive. */
     static ScriptedQuestion openQuestion(SimulatedRoom room) {
-        return room.openQuestion(IntStream.range(0, PLAYER_COUNT)
-                .mapToObj(index -> AnswerPlan.of(200 + 10 * index))
-                .toList());
+        return room.openQuestion("Buzz!", ANSWER_PLANS);
     }
 
     /** Opens a question, and returns when a fast link has its receipt and the winning answer is still in flight. */

@@ -3,36 +3,46 @@ package io.fairbuzz.loadtest.faults;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.StandardSocketOptions;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Forwards a loopback port to another. While it is blocked, no data, FIN or RST passes, as when a network drops every
- * packet. What was sent meanwhile arrives afterward, as after a TCP retransmission. Thread-safe.
+ * Forwards a loopback port to another, and refuses connections while the target does. While it is blocked, no data, FIN
+ * or RST passes, as when a network drops every packet. What was sent meanwhile arrives afterward, as after a TCP
+ * retransmission. Thread-safe.
  */
 public final class TcpProxy implements Closeable {
     private static final int BUFFER_BYTES = 64 * 1024;
     private static final int ACCEPT_BACKLOG = 1024;
+    private static final Duration TARGET_POLL_INTERVAL = Duration.ofMillis(20);
 
-    private final ServerSocket listener;
-    private final int targetPort;
+    private final InetSocketAddress targetAddress;
     private final Set<Socket> acceptedSockets = ConcurrentHashMap.newKeySet();
+
+    /** Bound but never connected: it keeps other sockets off the port while {@link #listener} is closed. */
+    private final Socket portReservation = new Socket();
+
+    private volatile ServerSocket listener;
     private int blockCount;
 
     public TcpProxy(int targetPort) throws IOException {
-        this.targetPort = targetPort;
-        this.listener = new ServerSocket(0, ACCEPT_BACKLOG, InetAddress.getLoopbackAddress());
+        targetAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort);
+        portReservation.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+        portReservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        listener = openListener(portReservation);
         Thread.startVirtualThread(this::acceptConnections);
     }
 
     /** Returns the listening address as {@code host:port}. */
     public String getAddress() {
-        return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
+        return targetAddress.getAddress().getHostAddress() + ":" + portReservation.getLocalPort();
     }
 
     /** Stops forwarding until each call has had its {@link #unblock}. */
@@ -46,59 +56,91 @@ public final class TcpProxy implements Closeable {
     }
 
     private synchronized void waitUntilUnblocked() throws InterruptedException {
-        while (blockCount > 0 && !listener.isClosed()) {
+        while (blockCount > 0 && !portReservation.isClosed()) {
             wait();
         }
     }
 
+    private static ServerSocket openListener(Socket portReservation) throws IOException {
+        ServerSocket socket = new ServerSocket();
+        socket.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+        socket.bind(portReservation.getLocalSocketAddress(), ACCEPT_BACKLOG);
+        return socket;
+    }
+
     private void acceptConnections() {
         try {
-            while (true) {
-                Socket socket = listener.accept();
-                acceptedSockets.add(socket);
-                Thread.startVirtualThread(() -> serveConnection(socket));
+            while (!portReservation.isClosed()) {
+                try {
+                    Socket socket = listener.accept();
+                    acceptedSockets.add(socket);
+                    Thread.startVirtualThread(() -> serveConnection(socket));
+                } catch (SocketException listenerClosed) {
+                    Thread.sleep(TARGET_POLL_INTERVAL);
+                    updateListener();
+                }
             }
-        } catch (IOException e) {
-            if (!listener.isClosed()) {
-                throw new UncheckedIOException("the proxy for targetPort=" + targetPort + " cannot accept", e);
-            }
+        } catch (IOException | InterruptedException e) {
+            throw new IllegalStateException("the proxy for " + targetAddress + " cannot accept connections", e);
+        }
+    }
+
+    /** Listens exactly if the target does, because a node tells a crash from a pause by a refused connection. */
+    private synchronized void updateListener() throws IOException {
+        try (Socket probe = new Socket()) {
+            probe.connect(targetAddress);
+        } catch (SocketException refused) {
+            listener.close();
+            return;
+        }
+        if (listener.isClosed() && !portReservation.isClosed()) {
+            listener = openListener(portReservation);
         }
     }
 
     private void serveConnection(Socket source) {
         try (source;
                 Socket target = new Socket()) {
-            waitUntilUnblocked();
-            target.connect(new InetSocketAddress(listener.getInetAddress(), targetPort));
-            Thread.startVirtualThread(() -> forwardBytes(target, source));
-            forwardBytes(source, target);
+            try {
+                waitUntilUnblocked();
+                target.connect(targetAddress);
+                Thread.startVirtualThread(() -> forwardToTarget(source, target));
+                forwardBytes(target, source);
+            } finally {
+                updateListener();
+            }
         } catch (IOException | InterruptedException ignored) {
-            // The target refused the connection. Closing the source reports that to the client.
+            // The target refused or reset the connection. Closing the source reports that to the client.
         } finally {
             acceptedSockets.remove(source);
         }
     }
 
-    private void forwardBytes(Socket input, Socket output) {
-        byte[] buffer = new byte[BUFFER_BYTES];
-        try (output) {
-            try {
-                output.setTcpNoDelay(true);
-                InputStream stream = input.getInputStream();
-                for (int length = stream.read(buffer); length >= 0; length = stream.read(buffer)) {
-                    waitUntilUnblocked();
-                    output.getOutputStream().write(buffer, 0, length);
-                }
-            } finally {
-                waitUntilUnblocked();
-            }
+    private void forwardToTarget(Socket source, Socket target) {
+        try (target) {
+            forwardBytes(source, target);
         } catch (IOException | InterruptedException ignored) {
-            // One side reset the connection. Closing the output also ends the opposite direction.
+            // The source reset the connection. Closing the target also ends the opposite direction.
+        }
+    }
+
+    private void forwardBytes(Socket input, Socket output) throws IOException, InterruptedException {
+        byte[] buffer = new byte[BUFFER_BYTES];
+        try {
+            output.setTcpNoDelay(true);
+            InputStream stream = input.getInputStream();
+            for (int length = stream.read(buffer); length >= 0; length = stream.read(buffer)) {
+                waitUntilUnblocked();
+                output.getOutputStream().write(buffer, 0, length);
+            }
+        } finally {
+            waitUntilUnblocked();
         }
     }
 
     @Override
     public synchronized void close() throws IOException {
+        portReservation.close();
         listener.close();
         notifyAll();
         for (Socket socket : acceptedSockets) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,25 @@ class TcpProxyTest {
             assertThatThrownBy(() -> readByte(server, 100)).isInstanceOf(SocketTimeoutException.class);
             proxy.unblock();
             assertThat(readByte(server, 10_000)).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void refusesConnectionsOnceTheTargetDoes() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (Socket closedPort = new Socket()) {
+            closedPort.bind(new InetSocketAddress(loopback, 0));
+            try (TcpProxy proxy = new TcpProxy(closedPort.getLocalPort());
+                    Socket client = new Socket(
+                            loopback, URI.create("//" + proxy.getAddress()).getPort())) {
+                assertThat(readByte(client, 10_000)).isEqualTo(-1);
+                assertThatThrownBy(() -> {
+                            try (Socket retry = new Socket(loopback, client.getPort())) {
+                                readByte(retry, 10_000);
+                            }
+                        })
+                        .isInstanceOf(SocketException.class);
+            }
         }
     }
 
