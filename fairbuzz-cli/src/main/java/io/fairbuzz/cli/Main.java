@@ -1,5 +1,9 @@
 package io.fairbuzz.cli;
 
+import io.fairbuzz.cli.cluster.ClusterCommand;
+import io.fairbuzz.cli.cluster.DrainCommand;
+import io.fairbuzz.cli.cluster.NodeCommand;
+import io.fairbuzz.cli.cluster.StatusCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -25,6 +29,10 @@ public final class Main {
 
     public static CommandLine createCommandLine() {
         CommandLine commandLine = new CommandLine(new Main());
+        commandLine.addSubcommand(new ClusterCommand());
+        commandLine.addSubcommand(new NodeCommand());
+        commandLine.addSubcommand(new StatusCommand());
+        commandLine.addSubcommand(new DrainCommand());
         commandLine.addSubcommand(new VerifyCommand());
         commandLine.addSubcommand(new CommandLine.HelpCommand());
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::reportFailure);

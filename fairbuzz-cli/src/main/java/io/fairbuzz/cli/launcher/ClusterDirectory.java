@@ -1,7 +1,10 @@
 package io.fairbuzz.cli.launcher;
 
+import io.fairbuzz.server.auth.ClientSecurityConfig;
+import io.fairbuzz.server.auth.KeyFile;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.Settings;
+import io.fairbuzz.server.transport.CertificateAuthority;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -34,11 +37,15 @@ public record ClusterDirectory(Path path) {
         ClusterConfig.parse(new Settings(settings, path));
         Files.createDirectories(getKeysDirectory());
         Files.setPosixFilePermissions(getKeysDirectory(), PosixFilePermissions.fromString("rwx------"));
+        CertificateAuthority.generate().save(getKeysDirectory());
+        KeyFile.generate().write(getKeysDirectory().resolve(ClientSecurityConfig.KEYS_FILE_NAME));
         writeSettings(getConfigFile(), "Shared by all nodes. docs/cluster.md describes the keys.", settings);
     }
 
     public String readApiKey() throws IOException {
-        return Files.readAllLines(getKeysDirectory().resolve("api.keys")).getFirst();
+        return KeyFile.read(getKeysDirectory().resolve(ClientSecurityConfig.KEYS_FILE_NAME))
+                .apiKeys()
+                .getFirst();
     }
 
     static void writeSettings(Path file, String comment, Map<String, String> settings) throws IOException {

@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 
 /**
  * A cluster of node processes on loopback, each labelled as its own machine. It never restarts a node by itself.
- * {@link #close()}, which also runs at JVM shutdown, stops the processes that this object started.
+ * {@link #close()}, which also runs at JVM shutdown, stops the processes that this object started, and any
+ * node whose PID another program has written to {@code cluster.json}.
  */
 public final class LocalCluster implements AutoCloseable {
     private static final int MAX_SEED_COUNT = 5;
@@ -88,6 +89,15 @@ public final class LocalCluster implements AutoCloseable {
         new ClusterDirectory(directory).initializeCluster(settings);
     }
 
+    /** Returns how many nodes have run in {@code directory}. */
+    public static int countStoredNodes(Path directory) {
+        int nodeCount = 0;
+        while (Files.isDirectory(directory.resolve(new NodeSlot(nodeCount, 0).getNodeId()))) {
+            nodeCount++;
+        }
+        return nodeCount;
+    }
+
     /** Starts {@code count} more nodes, waits until they are ready, rewrites the manifest and returns their IDs. */
     public List<String> addNodes(int count) throws IOException, InterruptedException {
         List<LocalNode> addedNodes = startNewNodes(count);
@@ -143,10 +153,26 @@ public final class LocalCluster implements AutoCloseable {
         nodes.forEach(LocalNode::requestStop);
         long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
         nodes.forEach(node -> node.waitForExitOrKill(Duration.ofNanos(deadlineNanos - System.nanoTime())));
-        try {
-            lockChannel.close();
+        try (lockChannel) {
+            if (lockChannel.isOpen() && Files.exists(getManifestFile())) {
+                ClusterManifest.readFile(getManifestFile()).nodes().forEach(LocalCluster::killIfRunning);
+            }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Compares the command line first, because the PID of a dead node may have been reused. */
+    private static void killIfRunning(ClusterManifest.NodeEntry entry) {
+        String configFile = entry.command().get(entry.command().indexOf("--config") + 1);
+        String commandLine;
+        try {
+            commandLine = Files.readString(Path.of("/proc", String.valueOf(entry.pid()), "cmdline"));
+        } catch (IOException noSuchProcess) {
+            return;
+        }
+        if (commandLine.contains("\0--config\0" + configFile + "\0")) {
+            ProcessHandle.of(entry.pid()).ifPresent(ProcessHandle::destroyForcibly);
         }
     }
 

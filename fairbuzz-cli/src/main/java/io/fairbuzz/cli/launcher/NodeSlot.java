@@ -16,9 +16,4 @@ public record NodeSlot(int index, int basePort) {
     public int getPeerPort() {
         return getClientPort() + 1;
     }
-
-    /** Returns a port of this slot that the node does not bind, for a proxy in front of its peer port. */
-    public int getProxyPort() {
-        return getClientPort() + 2;
-    }
 }

@@ -22,6 +22,8 @@ public record ClusterConfig(
         int firstShardId,
         Duration rebuildDelay) {
     public static final int MAX_NODE_COUNT = 4096;
+    /** A room ID holds at most 9 digits of its shard ID. */
+    private static final int MAX_FIRST_SHARD_ID = 999_000_000;
 
     public static ClusterConfig parse(Settings settings) {
         List<Seed> seeds = settings.getList("cluster.seeds", Seed::parse);
@@ -37,7 +39,7 @@ public record ClusterConfig(
         }
         int replicationFactor = settings.findValue("cluster.replication_factor", ClusterConfig::parseReplicationFactor)
                 .orElse(3);
-        int firstShardId = settings.getInt("cluster.first_shard_id", 0, 0, Integer.MAX_VALUE - MAX_NODE_COUNT);
+        int firstShardId = settings.getInt("cluster.first_shard_id", 0, 0, MAX_FIRST_SHARD_ID);
         List<Integer> readOnlyShardIds =
                 settings.getList("cluster.read_only_shards", text -> Settings.parseInt(text, 0, Integer.MAX_VALUE));
         if (readOnlyShardIds.stream().anyMatch(shardId -> shardId >= firstShardId)) {

@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 
 /** A TCP address whose {@code host} is a name, an IPv4 address or an IPv6 address in brackets. */
 public record HostPort(String host, int port) {
-    private static final Pattern SYNTAX = Pattern.compile("([A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+]):([0-9]{1,5})");
+    private static final String HOST_SYNTAX = "[A-Za-z0-9._-]+|\\[[0-9A-Fa-f:.]+]";
+    private static final Pattern SYNTAX = Pattern.compile("(" + HOST_SYNTAX + "):([0-9]{1,5})");
 
     public HostPort {
         if (port < 1 || port > 65_535) {
@@ -23,6 +24,13 @@ public record HostPort(String host, int port) {
             throw new IllegalArgumentException("expected HOST:PORT, got \"" + text + "\"");
         }
         return new HostPort(matcher.group(1), Integer.parseInt(matcher.group(2)));
+    }
+
+    static String parseHost(String text) {
+        if (!text.matches(HOST_SYNTAX)) {
+            throw new IllegalArgumentException("expected a host name, an IPv4 address or an IPv6 address in brackets");
+        }
+        return text;
     }
 
     /** Resolves {@code host}, which may block on DNS. */

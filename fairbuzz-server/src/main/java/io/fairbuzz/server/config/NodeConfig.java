@@ -31,10 +31,11 @@ public record NodeConfig(
 
     public static NodeConfig parse(Settings settings) {
         String nodeId = settings.requireValue("node.id", NodeConfig::parseNodeId);
+        String host = settings.findValue("node.host", HostPort::parseHost).orElse("127.0.0.1");
+        int port = settings.getInt("node.port", 7400, 1, 65_534);
         HostPort clientListen =
-                settings.findValue("client.listen", HostPort::parse).orElse(new HostPort("127.0.0.1", 7400));
-        HostPort peerListen =
-                settings.findValue("peer.listen", HostPort::parse).orElse(new HostPort("127.0.0.1", 7401));
+                settings.findValue("client.listen", HostPort::parse).orElse(new HostPort(host, port));
+        HostPort peerListen = settings.findValue("peer.listen", HostPort::parse).orElse(new HostPort(host, port + 1));
         HostPort peerAdvertise = settings.findValue("peer.advertise", HostPort::parse)
                 .orElseGet(() -> requireSpecificHost("peer.listen", peerListen, "peer.advertise"));
         String scheme = settings.getString("client.tls.certificate_file", "").isEmpty() ? "http://" : "https://";

@@ -1,0 +1,45 @@
+package io.fairbuzz.cli.cluster;
+
+import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.client.host.HostClientOptions;
+import io.fairbuzz.client.host.HostResponse;
+import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.server.config.NodeConfig;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+
+/** A blocking client of the {@code /v1/cluster} routes. */
+public final class AdminClient implements AutoCloseable {
+    private final HostClient client;
+
+    public AdminClient(HostClientOptions options) {
+        this.client = new HostClient(options);
+    }
+
+    public ClusterStatus getStatus() throws IOException {
+        return ClusterJson.decodeValue(sendRequest("GET", "/v1/cluster"), ClusterStatus.class);
+    }
+
+    public void setDraining(String nodeId, boolean draining) throws IOException {
+        sendRequest(draining ? "PUT" : "DELETE", "/v1/cluster/nodes/" + NodeConfig.parseNodeId(nodeId) + "/drain");
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private byte[] sendRequest(String method, String target) throws IOException {
+        try {
+            return client.sendWithRetry(method, target, null)
+                    .thenApply(HostResponse::requireSuccess)
+                    .join()
+                    .body();
+        } catch (CompletionException exception) {
+            Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+            throw new IOException(cause.getMessage(), cause);
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package io.fairbuzz.server;
+
+import io.fairbuzz.server.api.EndpointSelector;
+import io.fairbuzz.server.api.HostApi;
+import io.fairbuzz.server.auth.ClientSecurity;
+import io.fairbuzz.server.auth.ClientSecurityConfig;
+import io.fairbuzz.server.cluster.ClusterAgent;
+import io.fairbuzz.server.cluster.ControlClient;
+import io.fairbuzz.server.cluster.MapCache;
+import io.fairbuzz.server.cluster.PeerAddresses;
+import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.config.ConfigException;
+import io.fairbuzz.server.config.HostPort;
+import io.fairbuzz.server.config.NodeConfig;
+import io.fairbuzz.server.config.Settings;
+import io.fairbuzz.server.gateway.ClientPort;
+import io.fairbuzz.server.gateway.ClientPortOptions;
+import io.fairbuzz.server.metrics.NodeMetrics;
+import io.fairbuzz.server.replication.RaftReplicationService;
+import io.fairbuzz.server.replication.ReplicationOptions;
+import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.shard.LinkRouter;
+import io.fairbuzz.server.shard.RoutingShardClient;
+import io.fairbuzz.server.shard.ShardHost;
+import io.fairbuzz.server.transport.CertificateAuthority;
+import io.fairbuzz.server.transport.NettyNodeTransport;
+import io.fairbuzz.server.transport.NodeCredentials;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles the components of one node, and closes them in reverse order. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    private final NodeConfig config;
+    private final ClusterConfig clusterConfig;
+    private final ClientSecurityConfig securityConfig;
+    private final int eventLoopCount;
+    private final int maxConnectionCount;
+    private final Duration shutdownTimeout;
+    private final Deque<AutoCloseable> components = new ArrayDeque<>();
+    private volatile @Nullable ClusterAgent agent;
+
+    private Node(Settings settings) {
+        config = NodeConfig.parse(settings);
+        clusterConfig = ClusterConfig.parse(settings);
+        securityConfig = ClientSecurityConfig.parse(settings);
+        eventLoopCount =
+                settings.getInt("client.event_loops", Runtime.getRuntime().availableProcessors(), 1, 1024);
+        maxConnectionCount = settings.getInt(
+                "client.max_connections", ClientPortOptions.computeDefaultMaxConnectionCount(), 1, Integer.MAX_VALUE);
+        shutdownTimeout = Duration.ofMillis(settings.getInt("node.shutdown_timeout_ms", 30_000, 0, 600_000));
+        settings.rejectUnknownKeys();
+    }
+
+    /**
+     * Returns once both ports are bound; the node then joins the cluster in the background.
+     *
+     * @param peerRoutes addresses to use in place of those that other nodes advertise, by node ID
+     */
+    public static Node start(Settings settings, Map<String, HostPort> peerRoutes) throws IOException {
+        Node node = new Node(settings);
+        try {
+            node.startComponents(peerRoutes);
+            return node;
+        } catch (IOException | RuntimeException exception) {
+            node.closeComponents();
+            throw exception;
+        }
+    }
+
+    /** Hands leadership and players to other nodes, for at most {@code node.shutdown_timeout_ms}, and stops. */
+    @Override
+    public synchronized void close() {
+        LOGGER.info("Stopping node {}", config.nodeId());
+        ClusterAgent runningAgent = agent;
+        agent = null;
+        try {
+            if (runningAgent != null) {
+                runningAgent.handOverDuties(shutdownTimeout);
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+        closeComponents();
+        LOGGER.info("Node {} has stopped", config.nodeId());
+    }
+
+    private void startComponents(Map<String, HostPort> peerRoutes) throws IOException {
+        InetSocketAddress clientAddress = resolveListenAddress("client.listen", config.clientListen());
+        InetSocketAddress peerAddress = resolveListenAddress("peer.listen", config.peerListen());
+        ClientSecurity security = addComponent(ClientSecurity.start(securityConfig, clientAddress.getAddress()));
+        addComponent(DataDirectoryLock.lockDirectory(config.dataDirectory(), config.nodeId()));
+        PrometheusMeterRegistry meters =
+                addComponent(new NodeMetrics(config.dataDirectory())).getRegistry();
+
+        MapCache cluster = new MapCache();
+        PeerAddresses addresses = new PeerAddresses(cluster, clusterConfig.seeds(), peerRoutes);
+        NettyNodeTransport transport =
+                addComponent(new NettyNodeTransport(loadCredentials(), addresses, config.peerSourceAddress(), meters));
+        ControlClient control = new ControlClient(clusterConfig, transport, cluster);
+        ReplicationService replication =
+                addComponent(new RaftReplicationService(transport, ReplicationOptions.createDefault(), meters));
+
+        LinkRouter router = new LinkRouter(transport, cluster);
+        // Replicas start only after the client port has opened, so players are accepted whenever one runs.
+        ShardHost shards = addComponent(new ShardHost(
+                config.dataDirectory().resolve("shards"), replication, router, cluster, () -> true, meters));
+        RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, cluster, shards));
+
+        HostApi hostApi =
+                addComponent(new HostApi(shardClient, cluster, control, transport, security, meters, this::isReady));
+        EndpointSelector endpoints = new EndpointSelector(cluster);
+        ClientPortOptions portOptions = new ClientPortOptions(
+                clientAddress,
+                eventLoopCount,
+                maxConnectionCount,
+                security.getTlsContextSupplier(),
+                hostApi::configurePipeline,
+                meters);
+        ClientPort clientPort = addComponent(ClientPort.start(
+                portOptions, router, security, (roomId, _) -> endpoints.selectEndpoints(roomId, config.nodeId())));
+        transport.addDisconnectListener(clientPort::onNodeDisconnected);
+
+        ClusterAgent newAgent = addComponent(new ClusterAgent(
+                config,
+                clusterConfig,
+                cluster,
+                addresses,
+                control,
+                transport,
+                replication,
+                new HostedServices(shards, clientPort)));
+        transport.listen(peerAddress);
+        newAgent.joinCluster();
+        agent = newAgent;
+        LOGGER.info(
+                "Node {} listens on {} for clients and on {} for nodes",
+                config.nodeId(),
+                config.clientListen(),
+                config.peerListen());
+    }
+
+    private boolean isReady() {
+        ClusterAgent runningAgent = agent;
+        return runningAgent != null && runningAgent.isReady();
+    }
+
+    private NodeCredentials loadCredentials() {
+        Path directory = config.peerTlsDirectory();
+        try {
+            if (!Files.exists(directory.resolve("node.crt"))) {
+                return CertificateAuthority.load(directory).issue(config.nodeId());
+            }
+            NodeCredentials credentials = NodeCredentials.load(directory);
+            if (!credentials.getNodeId().equals(config.nodeId())) {
+                throw new ConfigException(
+                        "node.id", config.nodeId(), "node.crt in " + directory + " names " + credentials.getNodeId());
+            }
+            return credentials;
+        } catch (IOException exception) {
+            throw new ConfigException("peer.tls_dir", directory, exception.toString());
+        }
+    }
+
+    private static InetSocketAddress resolveListenAddress(String key, HostPort listenAddress) {
+        InetSocketAddress address = listenAddress.resolveAddress();
+        if (address.isUnresolved()) {
+            throw new ConfigException(key, listenAddress, "unknown host");
+        }
+        return address;
+    }
+
+    private <T extends AutoCloseable> T addComponent(T component) {
+        components.push(component);
+        return component;
+    }
+
+    private void closeComponents() {
+        while (!components.isEmpty()) {
+            try {
+                components.pop().close();
+            } catch (Exception exception) {
+                LOGGER.error("Failed to close a component of node {}", config.nodeId(), exception);
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.fairbuzz.server.cluster;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes that hold one Raft group: a shard, or the control group ({@link #CONTROL_GROUP}).
+ *
+ * @param replicas the last membership that the group's leader confirmed, preferred leader first
+ * @param formed whether the group has ever had a leader. Until then it takes no rooms, and so holds no data.
+ * @param overloaded whether its preferred leader has so many players that the shard should take no new rooms
+ */
+record Assignment(
+        int shard, List<String> replicas, @Nullable Move move, boolean formed, boolean readOnly, boolean overloaded) {
+    static final int CONTROL_GROUP = -1;
+
+    /**
+     * A membership change in progress.
+     *
+     * @param version the map version that set {@code target}
+     * @param joiners every node outside {@code replicas} that has been in {@code target} during this move. Any of them
+     *     may already vote, so all keep their data until the leader confirms {@code version}.
+     */
+    record Move(long version, List<String> target, List<String> joiners) {}
+
+    static Assignment createUnformed(int shard, List<String> replicas, boolean readOnly) {
+        return new Assignment(shard, List.copyOf(replicas), null, false, readOnly, false);
+    }
+
+    static String describeGroup(int shard) {
+        return shard == CONTROL_GROUP ? "the control group" : "shard " + shard;
+    }
+
+    boolean isControlGroup() {
+        return shard == CONTROL_GROUP;
+    }
+
+    /** Returns the membership that the group's leader must establish. */
+    List<String> getTarget() {
+        return move == null ? replicas : move.target();
+    }
+
+    /** Returns the nodes that must run a replica. */
+    List<String> getHosts() {
+        return move == null
+                ? replicas
+                : Stream.concat(replicas.stream(), move.joiners().stream()).toList();
+    }
+
+    Assignment withMove(long version, List<String> target) {
+        List<String> joiners = Stream.concat(getHosts().stream(), target.stream())
+                .filter(nodeId -> !replicas.contains(nodeId))
+                .distinct()
+                .toList();
+        return new Assignment(
+                shard, replicas, new Move(version, List.copyOf(target), joiners), formed, readOnly, overloaded);
+    }
+
+    /** Ends any move. */
+    Assignment withReplicas(List<String> newReplicas) {
+        return new Assignment(shard, List.copyOf(newReplicas), null, formed, readOnly, overloaded);
+    }
+
+    Assignment withFormed() {
+        return new Assignment(shard, replicas, move, true, readOnly, overloaded);
+    }
+
+    Assignment withOverloaded(boolean newOverloaded) {
+        return new Assignment(shard, replicas, move, formed, readOnly, newOverloaded);
+    }
+}

@@ -1,0 +1,229 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.server.FatalError;
+import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
+import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.config.NodeConfig;
+import io.fairbuzz.server.replication.ReplicaStatus;
+import io.fairbuzz.server.replication.ReplicatedLog;
+import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.transport.NodeTransport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's part in the cluster. One thread exchanges heartbeats for map changes, and another makes the local
+ * replicas follow the map, so that a slow disk never delays a heartbeat. Nothing here is on the path of a round.
+ */
+public final class ClusterAgent implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterAgent.class);
+    private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
+    private static final long MIN_HEARTBEAT_INTERVAL_MILLIS = 100;
+    private static final Duration WAIT_LOG_INTERVAL = Duration.ofSeconds(10);
+
+    private final NodeConfig node;
+    private final ClusterConfig cluster;
+    private final MapCache cache;
+    private final NodeServices services;
+    private final ControlClient client;
+    private final LocalReplicas replicas;
+    private final GroupReconciler groups;
+    private final ScheduledExecutorService controlExecutor = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("cluster-control").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final Thread heartbeatThread =
+            Thread.ofPlatform().name("cluster-heartbeat").unstarted(this::runHeartbeats);
+    private final Thread reconcileThread =
+            Thread.ofPlatform().name("cluster-reconcile").unstarted(this::runReconciler);
+    /** The map version after the last heartbeat if the control leader recorded that, otherwise -1. */
+    private volatile long currentMapVersion = -1;
+
+    private volatile boolean recovered;
+    private volatile boolean stopping;
+    private volatile boolean closed;
+
+    /** Loads the stored map into {@code cache} and registers the transport handlers. */
+    public ClusterAgent(
+            NodeConfig node,
+            ClusterConfig cluster,
+            MapCache cache,
+            PeerAddresses addresses,
+            ControlClient client,
+            NodeTransport transport,
+            ReplicationService replication,
+            NodeServices services) {
+        this.node = node;
+        this.cluster = cluster;
+        this.cache = cache;
+        this.services = services;
+        this.client = client;
+        this.replicas = new LocalReplicas(node, cluster, cache, replication, services, controlExecutor);
+        this.groups = new GroupReconciler(node.nodeId(), services, client);
+        loadStoredMap();
+        cache.addChangeListener(() -> LockSupport.unpark(reconcileThread));
+        new ControlServer(transport, cache, addresses, client, replicas, controlExecutor)
+                .registerHandlers(this::createHeartbeat);
+    }
+
+    /** Joins the cluster in the background. The transport must be listening. */
+    public void joinCluster() {
+        heartbeatThread.start();
+    }
+
+    /** Returns whether the node has joined and caught up since it started, and is neither draining nor stopping. */
+    public boolean isReady() {
+        return recovered && !isLeaving();
+    }
+
+    /**
+     * Announces the shutdown, and blocks until this node leads no group and has no player, no peer can take them over,
+     * or {@code timeout} has passed. Its replicas stay assigned to it.
+     */
+    public void handOverDuties(Duration timeout) throws InterruptedException {
+        stopping = true;
+        LockSupport.unpark(heartbeatThread);
+        LockSupport.unpark(reconcileThread);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (hasDuties() && System.nanoTime() - deadlineNanos < 0 && hasReadyPeer()) {
+            Thread.sleep(MIN_HEARTBEAT_INTERVAL_MILLIS);
+        }
+    }
+
+    /** Stops the agent's threads. The replicas keep running until their owners are closed. */
+    @Override
+    public void close() {
+        closed = true;
+        try {
+            for (Thread thread : List.of(heartbeatThread, reconcileThread)) {
+                LockSupport.unpark(thread);
+                thread.join();
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+        }
+        controlExecutor.shutdownNow();
+    }
+
+    private void loadStoredMap() {
+        if (Files.exists(node.dataDirectory().resolve(MapFile.NAME))) {
+            try {
+                cache.acceptChanges(List.of(MapFile.readSnapshot(node.dataDirectory())));
+            } catch (IOException exception) {
+                LOGGER.error("Fetching the cluster map from other nodes: {}", exception.getMessage());
+            }
+        }
+    }
+
+    private void runHeartbeats() {
+        if (cache.getMap().version == 0) {
+            // A founder without a map starts the first control group, so it asks for an existing map before that.
+            client.sendHeartbeat(createHeartbeat());
+        }
+        reconcileThread.start();
+        long nextLogNanos = System.nanoTime() + WAIT_LOG_INTERVAL.toNanos();
+        while (!closed) {
+            currentMapVersion = client.sendHeartbeat(createHeartbeat()) ? cache.getMap().version : -1;
+            LockSupport.unpark(reconcileThread);
+            if (!recovered) {
+                String obstacle = Readiness.findObstacle(node.nodeId(), cluster, cache.getMap(), replicas);
+                if (obstacle == null) {
+                    recovered = true;
+                    LOGGER.info("Node {} has joined the cluster and recovered", node.nodeId());
+                } else if (System.nanoTime() - nextLogNanos > 0) {
+                    nextLogNanos = System.nanoTime() + WAIT_LOG_INTERVAL.toNanos();
+                    LOGGER.warn("Not ready: {}", obstacle);
+                }
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(computeHeartbeatIntervalMillis()));
+        }
+    }
+
+    /** Heartbeats speed up while the node waits for a map change, up to about 300 a second in the whole cluster. */
+    private long computeHeartbeatIntervalMillis() {
+        ClusterMap map = cache.getMap();
+        boolean expectsChange = !recovered
+                || stopping
+                || replicas.getLogs().keySet().stream()
+                        .map(map::findAssignment)
+                        .anyMatch(assignment ->
+                                assignment != null && (assignment.move() != null || !assignment.formed()));
+        int nodeCount = Math.max(map.members.size(), cluster.initialNodeCount());
+        return expectsChange
+                ? Math.clamp(3L * nodeCount, MIN_HEARTBEAT_INTERVAL_MILLIS, HEARTBEAT_INTERVAL_MILLIS)
+                : HEARTBEAT_INTERVAL_MILLIS;
+    }
+
+    private void runReconciler() {
+        boolean gatewayDraining = false;
+        try {
+            while (!closed) {
+                if (gatewayDraining != isLeaving()) {
+                    gatewayDraining = !gatewayDraining;
+                    services.setDraining(gatewayDraining);
+                }
+                replicas.reconcileReplicas();
+                replicas.deleteObsoleteReplicas(currentMapVersion);
+                ClusterMap map = cache.getMap();
+                groups.reconcileGroups(map, replicas.getLogs(), map.version == currentMapVersion, gatewayDraining);
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2 * HEARTBEAT_INTERVAL_MILLIS));
+            }
+        } catch (IOException | RuntimeException exception) {
+            FatalError.halt("cannot apply the cluster map in " + node.dataDirectory(), exception);
+        }
+    }
+
+    private Heartbeat createHeartbeat() {
+        List<ReplicaReport> reports = new ArrayList<>();
+        replicas.getLogs().forEach((shard, log) -> {
+            ReplicaStatus status = log.getStatus();
+            reports.add(new ReplicaReport(
+                    shard,
+                    node.nodeId().equals(status.leader()),
+                    status.recovering(),
+                    status.term(),
+                    status.appliedIndex(),
+                    shard == Assignment.CONTROL_GROUP ? 0 : services.getSeatCount(shard),
+                    groups.getCompletedMoveVersion(shard)));
+        });
+        ClusterMap map = cache.getMap();
+        Member member = new Member(
+                node.nodeId(), node.clientUrl(), node.peerAdvertise(), node.machine(), node.zone(), !stopping, false);
+        return new Heartbeat(
+                member, map.clusterId, map.version, recovered && !stopping, services.getPlayerCount(), reports);
+    }
+
+    private boolean isLeaving() {
+        Member member = cache.findMember(node.nodeId());
+        return stopping || (member != null && member.draining());
+    }
+
+    private boolean hasDuties() {
+        return services.getPlayerCount() > 0
+                || replicas.getLogs().values().stream()
+                        .map(ReplicatedLog::getLeader)
+                        .anyMatch(node.nodeId()::equals);
+    }
+
+    /** Returns false when the whole cluster shuts down at once. */
+    private boolean hasReadyPeer() {
+        ClusterMap map = cache.getMap();
+        List<CompletableFuture<Boolean>> probes = replicas.getLogs().keySet().stream()
+                .flatMap(shard -> map.getHosts(shard).stream())
+                .distinct()
+                .filter(nodeId -> !nodeId.equals(node.nodeId()))
+                .map(nodeId ->
+                        client.probeNode(nodeId).handle((heartbeat, failure) -> failure == null && heartbeat.ready()))
+                .toList();
+        return probes.stream().anyMatch(CompletableFuture::join);
+    }
+}

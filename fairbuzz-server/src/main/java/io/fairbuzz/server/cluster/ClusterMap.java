@@ -1,0 +1,128 @@
+package io.fairbuzz.server.cluster;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One immutable version of the control group's state: the members and the assignment of every Raft group. */
+final class ClusterMap {
+    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0);
+
+    /** Random, and chosen by the first control leader, so that two clusters with equal keys never mix their maps. */
+    final String clusterId;
+
+    final long version;
+    /** Shard IDs are never reused, because room IDs embed them. */
+    final int nextShardId;
+
+    final List<Member> members;
+    final List<Member> availableMembers;
+    final List<Integer> shardIds;
+    final List<Integer> shardIdsForNewRooms;
+    private final Map<String, Member> membersById;
+    private final Map<Integer, Assignment> assignmentsByShard;
+
+    private ClusterMap(
+            String clusterId,
+            long version,
+            Map<String, Member> membersById,
+            Map<Integer, Assignment> assignmentsByShard,
+            int nextShardId) {
+        this.clusterId = clusterId;
+        this.version = version;
+        this.nextShardId = nextShardId;
+        this.membersById = membersById;
+        this.assignmentsByShard = assignmentsByShard;
+        this.members = List.copyOf(membersById.values());
+        this.availableMembers = members.stream().filter(Member::isAvailable).toList();
+        this.shardIds = assignmentsByShard.keySet().stream()
+                .filter(shard -> shard != Assignment.CONTROL_GROUP)
+                .toList();
+        this.shardIdsForNewRooms = selectShardsForNewRooms();
+    }
+
+    /** Returns the map after {@code changes}, each of which is a whole map or is based on the version before it. */
+    ClusterMap applyChanges(List<MapChange> changes) {
+        Map<String, Member> newMembers = new TreeMap<>();
+        Map<Integer, Assignment> newAssignments = new TreeMap<>();
+        newMembers.putAll(membersById);
+        newAssignments.putAll(assignmentsByShard);
+        for (MapChange change : changes) {
+            if (change.baseVersion() == 0) {
+                newMembers.clear();
+                newAssignments.clear();
+            }
+            change.members().forEach(member -> newMembers.put(member.nodeId(), member));
+            change.removedNodeIds().forEach(newMembers::remove);
+            change.assignments().forEach(assignment -> newAssignments.put(assignment.shard(), assignment));
+            change.removedShardIds().forEach(newAssignments::remove);
+        }
+        MapChange last = changes.getLast();
+        return new ClusterMap(last.clusterId(), last.version(), newMembers, newAssignments, last.nextShardId());
+    }
+
+    MapChange toSnapshot() {
+        return new MapChange(
+                MapChange.FORMAT,
+                clusterId,
+                0,
+                version,
+                members,
+                List.of(),
+                List.copyOf(getAssignments()),
+                List.of(),
+                nextShardId);
+    }
+
+    /** Returns the assignments in shard order, the control group's first. */
+    Collection<Assignment> getAssignments() {
+        return assignmentsByShard.values();
+    }
+
+    @Nullable
+    Assignment findAssignment(int shard) {
+        return assignmentsByShard.get(shard);
+    }
+
+    List<String> getHosts(int shard) {
+        Assignment assignment = findAssignment(shard);
+        return assignment == null ? List.of() : assignment.getHosts();
+    }
+
+    @Nullable
+    Member findMember(String nodeId) {
+        return membersById.get(nodeId);
+    }
+
+    boolean isLive(String nodeId) {
+        Member member = findMember(nodeId);
+        return member != null && member.live();
+    }
+
+    boolean isAvailable(String nodeId) {
+        Member member = findMember(nodeId);
+        return member != null && member.isAvailable();
+    }
+
+    /** Selects one shard for each available preferred leader, so that a node which leads two gets no double share. */
+    private List<Integer> selectShardsForNewRooms() {
+        List<Integer> writableShardIds = new ArrayList<>();
+        List<Integer> selectedShardIds = new ArrayList<>();
+        Set<String> leaders = new HashSet<>();
+        for (Assignment assignment : getAssignments()) {
+            if (assignment.formed() && !assignment.readOnly() && !assignment.isControlGroup()) {
+                writableShardIds.add(assignment.shard());
+                String leader = assignment.replicas().getFirst();
+                if (!assignment.overloaded() && isAvailable(leader) && leaders.add(leader)) {
+                    selectedShardIds.add(assignment.shard());
+                }
+            }
+        }
+        return List.copyOf(selectedShardIds.isEmpty() ? writableShardIds : selectedShardIds);
+    }
+}

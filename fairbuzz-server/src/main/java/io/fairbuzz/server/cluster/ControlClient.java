@@ -1,0 +1,156 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.server.cluster.AdminRequest.Action;
+import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.config.Seed;
+import io.fairbuzz.server.replication.ReplicationException;
+import io.fairbuzz.server.transport.MessageType;
+import io.fairbuzz.server.transport.NodeTransport;
+import io.fairbuzz.server.transport.TransportException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the control leader and sends this node's heartbeats and operator requests to it. Thread-safe. */
+public final class ControlClient implements ClusterAdmin {
+    static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlClient.class);
+
+    private final ClusterConfig config;
+    private final NodeTransport transport;
+    private final MapCache cache;
+    /** A node that is said to lead, or to have a newer map. It is contacted once. */
+    private final AtomicReference<@Nullable String> suggestedContact = new AtomicReference<>();
+    /** The node that recorded the last heartbeat, if any did. */
+    private volatile @Nullable String leader;
+
+    private volatile String lastRefusal = "";
+
+    public ControlClient(ClusterConfig config, NodeTransport transport, MapCache cache) {
+        this.config = config;
+        this.transport = transport;
+        this.cache = cache;
+    }
+
+    @Nullable
+    String getLeader() {
+        return leader;
+    }
+
+    void suggestContact(String nodeId) {
+        suggestedContact.set(nodeId);
+    }
+
+    /**
+     * Sends {@code heartbeat} to the leader or, if none is known, to a bounded set of nodes that may lead or have a
+     * newer map. Blocks until the leader has recorded it (true), or every contact has replied or timed out (false).
+     */
+    boolean sendHeartbeat(Heartbeat heartbeat) {
+        String knownLeader = leader;
+        byte[] payload = ClusterJson.encodeValue(heartbeat);
+        CompletableFuture<@Nullable String> recorder = new CompletableFuture<>();
+        List<CompletableFuture<?>> exchanges = new ArrayList<>();
+        for (String nodeId : knownLeader != null ? Set.of(knownLeader) : selectContacts(heartbeat)) {
+            exchanges.add(transport
+                    .request(nodeId, MessageType.CONTROL, payload, HEARTBEAT_TIMEOUT)
+                    // A reply may hold a whole map, which is too much work for a transport thread.
+                    .thenAcceptAsync(reply -> handleReply(nodeId, reply, recorder))
+                    .whenComplete((_, failure) -> logRefusal(nodeId, failure)));
+        }
+        CompletableFuture.allOf(exchanges.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> recorder.complete(null));
+        String newLeader = recorder.join();
+        if (!Objects.equals(newLeader, knownLeader)) {
+            LOGGER.info("Control leader: {}", newLeader == null ? "not reachable" : newLeader);
+        }
+        leader = newLeader;
+        return newLeader != null;
+    }
+
+    /** Returns the current heartbeat of {@code nodeId}. */
+    CompletableFuture<Heartbeat> probeNode(String nodeId) {
+        return sendRequest(nodeId, new AdminRequest(Action.PROBE, nodeId), HEARTBEAT_TIMEOUT)
+                .thenApply(reply -> Objects.requireNonNull(reply.heartbeat()));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getStatus() {
+        return sendRequest(leader, new AdminRequest(Action.STATUS, ""), ADMIN_TIMEOUT)
+                .thenApply(reply -> Objects.requireNonNull(reply.status()))
+                .exceptionallyAsync(
+                        failure -> StatusBuilder.buildStatus(config, cache.getMap(), new HeartbeatTable(), null));
+    }
+
+    @Override
+    public CompletableFuture<Void> setDraining(String nodeId, boolean draining) {
+        if (leader != null && cache.findMember(nodeId) == null) {
+            return CompletableFuture.failedFuture(new NoSuchElementException("no member has node_id " + nodeId));
+        }
+        return sendRequest(
+                        leader, new AdminRequest(draining ? Action.DRAIN : Action.CANCEL_DRAIN, nodeId), ADMIN_TIMEOUT)
+                .thenAccept(reply -> {
+                    if (reply.refusal() != null) {
+                        throw new IllegalStateException(reply.refusal());
+                    }
+                });
+    }
+
+    private CompletableFuture<AdminRequest.Reply> sendRequest(
+            @Nullable String nodeId, AdminRequest request, Duration timeout) {
+        if (nodeId == null) {
+            return CompletableFuture.failedFuture(
+                    new ReplicationException("the control group has no reachable leader"));
+        }
+        return transport
+                .request(nodeId, MessageType.ADMIN, ClusterJson.encodeValue(request), timeout)
+                .thenApplyAsync(reply -> ClusterJson.decodeValue(reply, AdminRequest.Reply.class));
+    }
+
+    private void handleReply(String nodeId, byte[] payload, CompletableFuture<@Nullable String> recorder) {
+        Heartbeat.Reply reply = ClusterJson.decodeValue(payload, Heartbeat.Reply.class);
+        cache.acceptChanges(reply.changes());
+        if (nodeId.equals(reply.controlLeader())) {
+            recorder.complete(nodeId);
+        } else if (reply.controlLeader() != null) {
+            suggestContact(reply.controlLeader());
+        }
+    }
+
+    /**
+     * Selects the control members, the seeds and the peers of this node's replicas. The peers matter without a control
+     * quorum: one that has lost its disk learns from this heartbeat where to fetch the map.
+     */
+    private Set<String> selectContacts(Heartbeat heartbeat) {
+        ClusterMap map = cache.getMap();
+        Set<String> contacts = new LinkedHashSet<>(map.getHosts(Assignment.CONTROL_GROUP));
+        config.seeds().stream().map(Seed::nodeId).forEach(contacts::add);
+        heartbeat.replicas().forEach(report -> contacts.addAll(map.getHosts(report.shard())));
+        String suggested = suggestedContact.getAndSet(null);
+        if (suggested != null) {
+            contacts.add(suggested);
+        }
+        return contacts;
+    }
+
+    private void logRefusal(String nodeId, @Nullable Throwable failure) {
+        if (failure != null
+                && failure.getCause() instanceof TransportException cause
+                && cause.getReason() == TransportException.Reason.HANDLER_FAILED
+                && !lastRefusal.equals(cause.getMessage())) {
+            lastRefusal = String.valueOf(cause.getMessage());
+            LOGGER.error("Node {} refused this node's heartbeat: {}", nodeId, lastRefusal);
+        }
+    }
+}

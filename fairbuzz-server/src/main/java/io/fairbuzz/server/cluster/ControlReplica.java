@@ -1,0 +1,191 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.replication.ReplicatedLog;
+import io.fairbuzz.server.replication.ReplicatedStateMachine;
+import io.fairbuzz.server.replication.ReplicationException;
+import io.fairbuzz.server.replication.ReplicationService;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's replica of the control group. While it leads, it runs a {@link MapPlanner} and logs its changes, one at
+ * a time. The leader's state, and the package-private instance methods that use it, belong to {@code executor}.
+ */
+final class ControlReplica implements ReplicatedStateMachine {
+    static final String GROUP_ID = "control";
+    private static final Logger LOGGER = LoggerFactory.getLogger(ControlReplica.class);
+    private static final int MAX_PENDING_DRAIN_COUNT = 4096;
+
+    private record PendingDrain(String nodeId, boolean draining, CompletableFuture<AdminRequest.Reply> reply) {}
+
+    private final ClusterConfig config;
+    private final MapCache cache;
+    private final ScheduledExecutorService executor;
+    private final List<PendingDrain> pendingDrains = new ArrayList<>();
+    /** Trails the cache while the log is replayed. */
+    private volatile ClusterMap appliedMap = ClusterMap.EMPTY;
+
+    private volatile @Nullable ReplicatedLog log;
+    private @Nullable MapPlanner planner;
+    private long proposedVersion;
+
+    ControlReplica(ClusterConfig config, MapCache cache, ScheduledExecutorService executor) {
+        this.config = config;
+        this.cache = cache;
+        this.executor = executor;
+    }
+
+    ReplicatedLog startGroup(ReplicationService replication, Path directory, List<String> members) {
+        ReplicatedLog startedLog = replication.startGroup(GROUP_ID, directory, members, this);
+        log = startedLog;
+        return startedLog;
+    }
+
+    /** Returns false if this replica does not lead. */
+    boolean recordHeartbeat(Heartbeat heartbeat) {
+        if (planner != null) {
+            planner.recordHeartbeat(appliedMap, heartbeat);
+        }
+        return planner != null;
+    }
+
+    ClusterStatus buildStatus(String localNodeId) {
+        return StatusBuilder.buildStatus(config, appliedMap, requirePlanner().heartbeats, localNodeId);
+    }
+
+    /** Completes once the request is refused or committed. */
+    CompletableFuture<AdminRequest.Reply> setDraining(String nodeId, boolean draining) {
+        if (pendingDrains.size() >= MAX_PENDING_DRAIN_COUNT) {
+            throw new ReplicationException("too many drain requests are pending");
+        }
+        String refusal = requirePlanner().requestDraining(appliedMap, nodeId, draining);
+        if (refusal != null) {
+            return CompletableFuture.completedFuture(new AdminRequest.Reply(null, null, refusal));
+        }
+        PendingDrain drain = new PendingDrain(nodeId, draining, new CompletableFuture<>());
+        pendingDrains.add(drain);
+        return drain.reply.orTimeout(ControlClient.ADMIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void apply(long index, long term, byte[] data) {
+        MapChange change = ClusterJson.decodeValue(data, MapChange.class);
+        if (change.baseVersion() == appliedMap.version) {
+            applyChange(change);
+        }
+    }
+
+    @Override
+    public void onLeaderStart(long term) {
+        executor.execute(() -> {
+            LOGGER.info("Leading the control group in term {}", term);
+            planner = new MapPlanner(config, new SplittableRandom(new SecureRandom().nextLong()));
+            proposedVersion = 0;
+            runTick(planner, term);
+        });
+    }
+
+    @Override
+    public void onLeaderStop() {
+        executor.execute(() -> planner = null);
+    }
+
+    @Override
+    public CompletableFuture<Void> saveSnapshot(Path directory) {
+        try {
+            MapFile.writeSnapshot(directory, appliedMap);
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    @Override
+    public void loadSnapshot(Path directory) throws IOException {
+        applyChange(MapFile.readSnapshot(directory));
+    }
+
+    private void applyChange(MapChange change) {
+        ClusterMap newMap = appliedMap.applyChanges(List.of(change));
+        cache.acceptChanges(List.of(change));
+        appliedMap = newMap;
+    }
+
+    private void runTick(MapPlanner termPlanner, long term) {
+        if (planner != termPlanner) {
+            return;
+        }
+        ClusterMap map = appliedMap;
+        completeDrains(map);
+        try {
+            // The leadership can start before startGroup has returned the log.
+            MapChange change = log != null && map.version >= proposedVersion ? termPlanner.planChange(map) : null;
+            if (change != null) {
+                logChange(map, change);
+                Objects.requireNonNull(log).append(term, ClusterJson.encodeValue(change));
+                proposedVersion = change.version();
+            }
+        } catch (RuntimeException exception) {
+            // Planning edits only a copy. Halting would stop each successor too, and their shards with them.
+            LOGGER.error("Failed to plan the change after map version {}", map.version, exception);
+        }
+        // Planning is linear in the member count, so the interval grows with it: 1 ms for each member.
+        long intervalMillis = Math.clamp(map.members.size(), map.shardIdsForNewRooms.isEmpty() ? 50 : 250, 1000);
+        termPlanner.heartbeats.advanceClock(intervalMillis);
+        executor.schedule(() -> runTick(termPlanner, term), intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void completeDrains(ClusterMap map) {
+        for (PendingDrain drain : pendingDrains) {
+            Member member = map.findMember(drain.nodeId);
+            if (member == null || member.draining() == drain.draining) {
+                drain.reply.complete(AdminRequest.Reply.DONE);
+            }
+        }
+        pendingDrains.removeIf(drain -> drain.reply.isDone());
+    }
+
+    private MapPlanner requirePlanner() {
+        if (planner == null) {
+            throw new ReplicationException("this node does not lead the control group");
+        }
+        return planner;
+    }
+
+    private static void logChange(ClusterMap map, MapChange change) {
+        for (Member member : change.members()) {
+            LOGGER.info(
+                    "Map {}: node {} at {}, live={}, draining={}",
+                    change.version(),
+                    member.nodeId(),
+                    member.peerAddress(),
+                    member.live(),
+                    member.draining());
+        }
+        for (Assignment assignment : change.assignments()) {
+            if (!assignment.getHosts().equals(map.getHosts(assignment.shard()))) {
+                LOGGER.info(
+                        "Map {}: {} has replicas {}, target {}",
+                        change.version(),
+                        Assignment.describeGroup(assignment.shard()),
+                        assignment.replicas(),
+                        assignment.getTarget());
+            }
+        }
+        change.removedNodeIds().forEach(nodeId -> LOGGER.info("Map {}: node {} removed", change.version(), nodeId));
+    }
+}

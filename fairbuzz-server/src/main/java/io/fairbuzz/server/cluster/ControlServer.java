@@ -1,0 +1,105 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.server.replication.ReplicatedLog;
+import io.fairbuzz.server.replication.ReplicationException;
+import io.fairbuzz.server.transport.MessageType;
+import io.fairbuzz.server.transport.NodeTransport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the heartbeats and admin requests of other nodes, on the control executor. Every node runs one. */
+final class ControlServer {
+    private static final int MAX_QUEUED_REQUEST_COUNT = 8192;
+
+    private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_REQUEST_COUNT);
+    private final NodeTransport transport;
+    private final MapCache cache;
+    private final PeerAddresses addresses;
+    private final ControlClient client;
+    private final LocalReplicas replicas;
+    private final Executor executor;
+
+    ControlServer(
+            NodeTransport transport,
+            MapCache cache,
+            PeerAddresses addresses,
+            ControlClient client,
+            LocalReplicas replicas,
+            Executor executor) {
+        this.transport = transport;
+        this.cache = cache;
+        this.addresses = addresses;
+        this.client = client;
+        this.replicas = replicas;
+        this.executor = executor;
+    }
+
+    void registerHandlers(Supplier<Heartbeat> localHeartbeat) {
+        registerHandler(
+                MessageType.CONTROL,
+                Heartbeat.class,
+                heartbeat -> CompletableFuture.completedFuture(handleHeartbeat(heartbeat)));
+        registerHandler(MessageType.ADMIN, AdminRequest.class, request -> switch (request.action()) {
+            case PROBE -> CompletableFuture.completedFuture(new AdminRequest.Reply(localHeartbeat.get(), null, null));
+            case STATUS ->
+                CompletableFuture.completedFuture(new AdminRequest.Reply(
+                        null, requireControlReplica().buildStatus(transport.getLocalNodeId()), null));
+            case DRAIN -> requireControlReplica().setDraining(request.nodeId(), true);
+            case CANCEL_DRAIN -> requireControlReplica().setDraining(request.nodeId(), false);
+        });
+    }
+
+    private <T> void registerHandler(
+            MessageType type, Class<T> requestType, Function<T, CompletableFuture<?>> handler) {
+        transport.registerRequestHandler(type, (fromNodeId, payload) -> {
+            if (!queueSlots.tryAcquire()) {
+                throw new RejectedExecutionException(MAX_QUEUED_REQUEST_COUNT + " control requests are queued");
+            }
+            return CompletableFuture.completedFuture(payload)
+                    .thenComposeAsync(
+                            bytes -> {
+                                queueSlots.release();
+                                return handler.apply(ClusterJson.decodeValue(bytes, requestType))
+                                        .thenApply(ClusterJson::encodeValue);
+                            },
+                            executor);
+        });
+    }
+
+    private Heartbeat.Reply handleHeartbeat(Heartbeat heartbeat) {
+        ClusterMap map = cache.getMap();
+        Member sender = heartbeat.member();
+        if (map.version > 0 && heartbeat.mapVersion() > 0 && !map.clusterId.equals(heartbeat.clusterId())) {
+            throw new IllegalStateException("the data directory of node " + sender.nodeId() + " belongs to cluster "
+                    + heartbeat.clusterId() + ", not to cluster " + map.clusterId);
+        }
+        if (heartbeat.mapVersion() > map.version) {
+            addresses.reportAddress(sender.nodeId(), sender.peerAddress());
+            client.suggestContact(sender.nodeId());
+        }
+        ControlReplica control = replicas.findControlReplica();
+        String leader =
+                control != null && control.recordHeartbeat(heartbeat) ? transport.getLocalNodeId() : findOtherLeader();
+        return new Heartbeat.Reply(leader, cache.getChangesAfter(heartbeat.mapVersion()));
+    }
+
+    private @Nullable String findOtherLeader() {
+        ReplicatedLog log = replicas.getLogs().get(Assignment.CONTROL_GROUP);
+        String leader = log != null ? log.getLeader() : client.getLeader();
+        return transport.getLocalNodeId().equals(leader) ? null : leader;
+    }
+
+    private ControlReplica requireControlReplica() {
+        ControlReplica control = replicas.findControlReplica();
+        if (control == null) {
+            throw new ReplicationException("node " + transport.getLocalNodeId() + " is not in the control group");
+        }
+        return control;
+    }
+}

@@ -1,0 +1,137 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
+import io.fairbuzz.server.replication.ReplicatedLog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the Raft membership and the leadership of each group that this node leads in line with the map, one operation
+ * at a time for each group. One thread calls {@link #reconcileGroups}.
+ */
+final class GroupReconciler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupReconciler.class);
+    /** A handover waits at most this long for a moment at which the shard has no open question. */
+    private static final Duration MAX_HANDOVER_DELAY = Duration.ofSeconds(15);
+
+    private static final long RETRY_DELAY_MILLIS = 2000;
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+    private final String localNodeId;
+    private final NodeServices services;
+    private final ControlClient client;
+    private final Map<Integer, CompletableFuture<Void>> operations = new HashMap<>();
+    private final Map<Integer, Long> handoverDeadlinesNanos = new HashMap<>();
+    private final Map<Integer, Long> completedMoveVersions = new ConcurrentHashMap<>();
+
+    GroupReconciler(String localNodeId, NodeServices services, ControlClient client) {
+        this.localNodeId = localNodeId;
+        this.services = services;
+        this.client = client;
+    }
+
+    /** Thread-safe. */
+    long getCompletedMoveVersion(int shard) {
+        return completedMoveVersions.getOrDefault(shard, 0L);
+    }
+
+    /**
+     * Starts the next operation of each group that has none in progress.
+     *
+     * @param mapIsCurrent whether the control leader has just confirmed {@code map}. Membership follows only such a
+     *     map, because an older one would undo a move.
+     * @param leaving whether this node is draining or shutting down
+     */
+    void reconcileGroups(ClusterMap map, Map<Integer, ReplicatedLog> logs, boolean mapIsCurrent, boolean leaving) {
+        operations.values().removeIf(CompletableFuture::isDone);
+        handoverDeadlinesNanos.keySet().retainAll(logs.keySet());
+        completedMoveVersions.keySet().retainAll(logs.keySet());
+        logs.forEach((shard, log) -> {
+            Assignment assignment = map.findAssignment(shard);
+            if (assignment == null || !localNodeId.equals(log.getLeader())) {
+                handoverDeadlinesNanos.remove(shard);
+            } else if (!operations.containsKey(shard)) {
+                CompletableFuture<Void> operation = startOperation(map, assignment, log, mapIsCurrent, leaving);
+                operations.put(shard, operation.exceptionallyCompose(failure -> delayRetry(shard, failure)));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> startOperation(
+            ClusterMap map, Assignment assignment, ReplicatedLog log, boolean mapIsCurrent, boolean leaving) {
+        List<String> members = log.getStatus().members();
+        List<String> target = assignment.getTarget();
+        boolean removed = !target.contains(localNodeId);
+        List<String> successors = (leaving || removed ? target : target.subList(0, 1))
+                .stream()
+                        .filter(nodeId -> !nodeId.equals(localNodeId) && members.contains(nodeId))
+                        .filter(nodeId -> removed ? map.isLive(nodeId) : map.isAvailable(nodeId))
+                        .toList();
+        Assignment.Move move = assignment.move();
+        boolean changeIsDue = !Set.copyOf(members).equals(Set.copyOf(target))
+                || (move != null && move.version() != getCompletedMoveVersion(assignment.shard()));
+        // A leader that removed itself would leave the group without one until an election, so it hands over first.
+        if (changeIsDue && mapIsCurrent && (!removed || successors.isEmpty())) {
+            return changeMembers(assignment, log);
+        }
+        if (successors.isEmpty()) {
+            handoverDeadlinesNanos.remove(assignment.shard());
+            return DONE;
+        }
+        long deadlineNanos = handoverDeadlinesNanos.computeIfAbsent(
+                assignment.shard(), shard -> System.nanoTime() + MAX_HANDOVER_DELAY.toNanos());
+        return transferLeadership(assignment.shard(), log, successors, deadlineNanos);
+    }
+
+    private CompletableFuture<Void> changeMembers(Assignment assignment, ReplicatedLog log) {
+        int shard = assignment.shard();
+        Assignment.Move move = assignment.move();
+        return log.changeMembers(assignment.getTarget()).thenRun(() -> {
+            LOGGER.info("Changed the members of {} to {}", Assignment.describeGroup(shard), assignment.getTarget());
+            completedMoveVersions.put(shard, move == null ? 0 : move.version());
+        });
+    }
+
+    /** Hands over to the first of {@code successors} that is ready. A transfer to any other would stall the group. */
+    private CompletableFuture<Void> transferLeadership(
+            int shard, ReplicatedLog log, List<String> successors, long deadlineNanos) {
+        if (successors.isEmpty() || !isHandoverAllowed(shard, deadlineNanos)) {
+            return DONE;
+        }
+        String successor = successors.getFirst();
+        return client.probeNode(successor)
+                .handle((heartbeat, failure) -> {
+                    ReplicaReport report = failure == null && heartbeat.ready() ? heartbeat.findReplica(shard) : null;
+                    return report != null && !report.recovering();
+                })
+                .thenCompose(ready -> {
+                    if (!ready || !isHandoverAllowed(shard, deadlineNanos)) {
+                        return transferLeadership(shard, log, successors.subList(1, successors.size()), deadlineNanos);
+                    }
+                    LOGGER.info("Handing the leadership of {} to {}", Assignment.describeGroup(shard), successor);
+                    return log.transferLeadership(successor);
+                });
+    }
+
+    private boolean isHandoverAllowed(int shard, long deadlineNanos) {
+        return shard == Assignment.CONTROL_GROUP
+                || !services.hasOpenQuestions(shard)
+                || System.nanoTime() - deadlineNanos > 0;
+    }
+
+    private static CompletableFuture<Void> delayRetry(int shard, Throwable failure) {
+        LOGGER.warn(
+                "An operation on {} failed and will be retried: {}",
+                Assignment.describeGroup(shard),
+                failure.getMessage());
+        return new CompletableFuture<Void>().completeOnTimeout(null, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+}

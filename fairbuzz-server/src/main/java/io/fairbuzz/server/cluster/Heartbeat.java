@@ -1,0 +1,52 @@
+package io.fairbuzz.server.cluster;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's report about itself. The control leader records it; any node answers it with the map changes that the sender
+ * lacks.
+ *
+ * @param member the sender's addresses and labels; {@code live} is false while it shuts down
+ * @param clusterId empty while {@code mapVersion} is 0
+ */
+record Heartbeat(
+        Member member,
+        String clusterId,
+        long mapVersion,
+        boolean ready,
+        int playerCount,
+        List<ReplicaReport> replicas) {
+
+    /**
+     * The state of one running replica.
+     *
+     * @param completedMoveVersion the version of the last {@link Assignment.Move} that it committed as leader, or 0
+     */
+    record ReplicaReport(
+            int shard,
+            boolean leader,
+            boolean recovering,
+            long term,
+            long appliedIndex,
+            int seatCount,
+            long completedMoveVersion) {}
+
+    /**
+     * The answer to a heartbeat.
+     *
+     * @param controlLeader the control leader as far as the answering node knows; its own ID only if it recorded the
+     *     heartbeat
+     */
+    record Reply(@Nullable String controlLeader, List<MapChange> changes) {}
+
+    @Nullable
+    ReplicaReport findReplica(int shard) {
+        for (ReplicaReport report : replicas) {
+            if (report.shard() == shard) {
+                return report;
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,138 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.config.NodeConfig;
+import io.fairbuzz.server.replication.ReplicatedLog;
+import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts and deletes this node's replicas so that they match the cached map. One thread changes it; any may read. */
+final class LocalReplicas {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalReplicas.class);
+
+    private final NodeConfig node;
+    private final ClusterConfig cluster;
+    private final MapCache cache;
+    private final ReplicationService replication;
+    private final NodeServices services;
+    private final ScheduledExecutorService controlExecutor;
+    private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
+    private volatile @Nullable ControlReplica controlReplica;
+    private long reconciledVersion = -1;
+    private Set<Integer> obsoleteShardIds = Set.of();
+
+    LocalReplicas(
+            NodeConfig node,
+            ClusterConfig cluster,
+            MapCache cache,
+            ReplicationService replication,
+            NodeServices services,
+            ScheduledExecutorService controlExecutor) {
+        this.node = node;
+        this.cluster = cluster;
+        this.cache = cache;
+        this.replication = replication;
+        this.services = services;
+        this.controlExecutor = controlExecutor;
+    }
+
+    /** Returns a live view of the running replicas by shard, the control group's included. */
+    Map<Integer, ReplicatedLog> getLogs() {
+        return logs;
+    }
+
+    @Nullable
+    ControlReplica findControlReplica() {
+        return controlReplica;
+    }
+
+    void reconcileReplicas() throws IOException {
+        ClusterMap map = cache.getMap();
+        if (map.version == reconciledVersion) {
+            return;
+        }
+        reconciledVersion = map.version;
+        if (map.version == 0) {
+            if (cluster.founders().contains(node.nodeId())) {
+                startReplica(Assignment.CONTROL_GROUP, cluster.founders());
+            }
+            return;
+        }
+        // Stored first, so that a restart without the control group finds every replica and its peers.
+        MapFile.writeSnapshot(node.dataDirectory(), map);
+        Set<Integer> unassignedShardIds = new HashSet<>(logs.keySet());
+        unassignedShardIds.addAll(services.listStoredShardIds());
+        if (Files.exists(getControlDirectory())) {
+            unassignedShardIds.add(Assignment.CONTROL_GROUP);
+        }
+        for (Assignment assignment : map.getAssignments()) {
+            if (assignment.getHosts().contains(node.nodeId())) {
+                unassignedShardIds.remove(assignment.shard());
+                if (!logs.containsKey(assignment.shard()) && (assignment.isControlGroup() || isRegistered(map))) {
+                    startReplica(assignment.shard(), assignment.replicas());
+                }
+            }
+        }
+        obsoleteShardIds = unassignedShardIds;
+    }
+
+    /**
+     * Deletes the replicas that the map no longer assigns to this node. An old map may lack an assignment, so it does
+     * nothing unless the control leader has confirmed the reconciled version as {@code currentVersion}.
+     */
+    void deleteObsoleteReplicas(long currentVersion) throws IOException {
+        if (currentVersion == reconciledVersion) {
+            for (int shard : obsoleteShardIds) {
+                deleteReplica(shard);
+            }
+            obsoleteShardIds = Set.of();
+        }
+    }
+
+    /** Returns false while the map gives this node's ID to a process at another address. */
+    boolean isRegistered(ClusterMap map) {
+        Member member = map.findMember(node.nodeId());
+        return member != null && member.peerAddress().equals(node.peerAdvertise());
+    }
+
+    private void startReplica(int shard, List<String> members) throws IOException {
+        LOGGER.info("Starting the replica of {} with members {}", Assignment.describeGroup(shard), members);
+        if (shard == Assignment.CONTROL_GROUP) {
+            ControlReplica replica = new ControlReplica(cluster, cache, controlExecutor);
+            logs.put(shard, replica.startGroup(replication, getControlDirectory(), members));
+            controlReplica = replica;
+        } else {
+            logs.put(shard, services.startReplica(shard, members));
+        }
+    }
+
+    private void deleteReplica(int shard) throws IOException {
+        LOGGER.info("Deleting the replica of {}, which is assigned to other nodes", Assignment.describeGroup(shard));
+        ReplicatedLog log = logs.remove(shard);
+        if (shard != Assignment.CONTROL_GROUP) {
+            services.deleteReplica(shard);
+            return;
+        }
+        controlReplica = null;
+        if (log != null) {
+            log.close();
+        }
+        Directories.deleteRecursively(getControlDirectory());
+    }
+
+    private Path getControlDirectory() {
+        return node.dataDirectory().resolve(ControlReplica.GROUP_ID);
+    }
+}

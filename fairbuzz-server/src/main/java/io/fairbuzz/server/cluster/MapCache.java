@@ -1,0 +1,110 @@
+package io.fairbuzz.server.cluster;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest committed map that this node has seen, with the recent changes that led to it. Only committed changes
+ * leave the control group, so a node may take them from any other node. Thread-safe.
+ */
+public final class MapCache implements ClusterView {
+    static final int MAX_RECENT_CHANGE_COUNT = 128;
+
+    private final Deque<MapChange> recentChanges = new ArrayDeque<>();
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private volatile ClusterMap map = ClusterMap.EMPTY;
+
+    ClusterMap getMap() {
+        return map;
+    }
+
+    /** Applies those of {@code changes} that extend the cached map, and ignores the others. */
+    void acceptChanges(List<MapChange> changes) {
+        if (extendMap(changes)) {
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Returns what a node at {@code version} lacks: changes if they are still held, otherwise the whole map. */
+    synchronized List<MapChange> getChangesAfter(long version) {
+        if (version >= map.version) {
+            return List.of();
+        }
+        List<MapChange> changes = recentChanges.stream()
+                .filter(change -> change.version() > version)
+                .toList();
+        return !changes.isEmpty() && changes.getFirst().baseVersion() == version ? changes : List.of(map.toSnapshot());
+    }
+
+    private synchronized boolean extendMap(List<MapChange> changes) {
+        List<MapChange> accepted = new ArrayList<>();
+        long version = map.version;
+        for (MapChange change : changes) {
+            if (change.version() <= version || (map.version > 0 && !map.clusterId.equals(change.clusterId()))) {
+                continue;
+            }
+            if (change.baseVersion() == 0) {
+                recentChanges.clear();
+            } else if (change.baseVersion() == version) {
+                recentChanges.addLast(change);
+            } else {
+                continue;
+            }
+            if (recentChanges.size() > MAX_RECENT_CHANGE_COUNT) {
+                recentChanges.removeFirst();
+            }
+            accepted.add(change);
+            version = change.version();
+        }
+        if (accepted.isEmpty()) {
+            return false;
+        }
+        map = map.applyChanges(accepted);
+        return true;
+    }
+
+    @Override
+    public List<Integer> getShardIds() {
+        return map.shardIds;
+    }
+
+    @Override
+    public List<Integer> getShardIdsForNewRooms() {
+        return map.shardIdsForNewRooms;
+    }
+
+    @Override
+    public boolean isReadOnly(int shard) {
+        Assignment assignment = map.findAssignment(shard);
+        return assignment != null && assignment.readOnly();
+    }
+
+    @Override
+    public List<String> getReplicas(int shard) {
+        return shard == Assignment.CONTROL_GROUP ? List.of() : map.getHosts(shard);
+    }
+
+    @Override
+    public List<Member> getMembers() {
+        return map.members;
+    }
+
+    @Override
+    public List<Member> getAvailableMembers() {
+        return map.availableMembers;
+    }
+
+    @Override
+    public @Nullable Member findMember(String nodeId) {
+        return map.findMember(nodeId);
+    }
+
+    @Override
+    public void addChangeListener(Runnable listener) {
+        listeners.add(listener);
+    }
+}

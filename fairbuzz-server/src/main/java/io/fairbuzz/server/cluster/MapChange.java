@@ -1,0 +1,29 @@
+package io.fairbuzz.server.cluster;
+
+import java.util.List;
+
+/**
+ * The difference between two versions of the {@link ClusterMap}. Its JSON form is an entry of the control log and the
+ * unit of distribution. With {@code baseVersion} 0 it is a whole map, as stored in snapshots and in each node's cache.
+ *
+ * @param members added or replaced members
+ * @param assignments added or replaced assignments
+ */
+record MapChange(
+        int format,
+        String clusterId,
+        long baseVersion,
+        long version,
+        List<Member> members,
+        List<String> removedNodeIds,
+        List<Assignment> assignments,
+        List<Integer> removedShardIds,
+        int nextShardId) {
+    static final int FORMAT = 1;
+
+    MapChange {
+        if (format != FORMAT) {
+            throw new IllegalArgumentException("cluster map format " + format + " is not the supported " + FORMAT);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.fairbuzz.server.cluster;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable copy of a {@link ClusterMap}, from which the control leader derives its next {@link MapChange}. */
+final class MapEditor {
+    final Map<String, Member> members = new TreeMap<>();
+    final Map<Integer, Assignment> assignments = new TreeMap<>();
+    int nextShardId;
+    private final ClusterMap base;
+
+    MapEditor(ClusterMap base) {
+        this.base = base;
+        this.nextShardId = base.nextShardId;
+        base.members.forEach(this::putMember);
+        base.getAssignments().forEach(this::putAssignment);
+    }
+
+    long getNewVersion() {
+        return base.version + 1;
+    }
+
+    /** Every node of an assignment is a member. */
+    Member getMember(String nodeId) {
+        return Objects.requireNonNull(members.get(nodeId), nodeId);
+    }
+
+    void putMember(Member member) {
+        members.put(member.nodeId(), member);
+    }
+
+    void putAssignment(Assignment assignment) {
+        assignments.put(assignment.shard(), assignment);
+    }
+
+    /** Returns a copy, so that the caller may edit while it iterates. */
+    List<Assignment> listAssignments() {
+        return List.copyOf(assignments.values());
+    }
+
+    /** Returns null if nothing differs from the base map. */
+    @Nullable
+    MapChange computeChange(String clusterId) {
+        List<Member> changedMembers = members.values().stream()
+                .filter(member -> !member.equals(base.findMember(member.nodeId())))
+                .toList();
+        List<String> removedNodeIds = base.members.stream()
+                .map(Member::nodeId)
+                .filter(nodeId -> !members.containsKey(nodeId))
+                .toList();
+        List<Assignment> changedAssignments = assignments.values().stream()
+                .filter(assignment -> !assignment.equals(base.findAssignment(assignment.shard())))
+                .toList();
+        List<Integer> removedShardIds = base.shardIds.stream()
+                .filter(shard -> !assignments.containsKey(shard))
+                .toList();
+        if (changedMembers.isEmpty()
+                && removedNodeIds.isEmpty()
+                && changedAssignments.isEmpty()
+                && removedShardIds.isEmpty()) {
+            return null;
+        }
+        return new MapChange(
+                MapChange.FORMAT,
+                clusterId,
+                base.version,
+                getNewVersion(),
+                changedMembers,
+                removedNodeIds,
+                changedAssignments,
+                removedShardIds,
+                nextShardId);
+    }
+}

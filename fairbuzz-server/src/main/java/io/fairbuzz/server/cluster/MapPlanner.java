@@ -1,0 +1,168 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
+import io.fairbuzz.server.config.ClusterConfig;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The decisions of one control leader's term: it turns heartbeats and drain requests into map changes. It has no I/O,
+ * thread or clock, and keeps nothing that a successor could not collect again.
+ */
+final class MapPlanner {
+    /** Shards are added and rebalanced only this long after the last member change, so that a batch counts as one. */
+    static final long SETTLE_MILLIS = 3000;
+
+    final HeartbeatTable heartbeats = new HeartbeatTable();
+    private final ClusterConfig config;
+    private final RandomGenerator random;
+    /** Accepted drain requests that the map does not show yet. */
+    private final Map<String, Boolean> requestedDraining = new HashMap<>();
+
+    private long lastMemberChangeMillis;
+
+    MapPlanner(ClusterConfig config, RandomGenerator random) {
+        this.config = config;
+        this.random = random;
+    }
+
+    /** Throws IllegalStateException if the sender may not join. */
+    void recordHeartbeat(ClusterMap map, Heartbeat heartbeat) {
+        Member member = heartbeat.member();
+        Heartbeat previous = heartbeats.findHeartbeat(member.nodeId());
+        if (previous != null
+                && previous.member().live()
+                && !previous.member().peerAddress().equals(member.peerAddress())) {
+            throw new IllegalStateException("node.id=" + member.nodeId() + " is in use by the running node at "
+                    + previous.member().peerAddress());
+        }
+        if (map.findMember(member.nodeId()) == null && map.members.size() >= ClusterConfig.MAX_NODE_COUNT) {
+            throw new IllegalStateException(
+                    "the cluster has its maximum of " + ClusterConfig.MAX_NODE_COUNT + " nodes");
+        }
+        heartbeats.recordHeartbeat(heartbeat);
+    }
+
+    /** Returns the reason for a refusal, or null if the next change will carry the request. */
+    @Nullable
+    String requestDraining(ClusterMap map, String nodeId, boolean draining) {
+        long machineCount = ReplicaPlacer.countMachines(map.members.stream()
+                .filter(member -> member.live() && !member.nodeId().equals(nodeId))
+                .filter(member -> !requestedDraining.getOrDefault(member.nodeId(), member.draining()))
+                .toList());
+        int requiredCount =
+                Math.max(config.replicationFactor(), config.founders().size());
+        if (draining && machineCount < requiredCount) {
+            return "draining " + nodeId + " would leave " + machineCount + " available machines, but the replicas need "
+                    + requiredCount + "; add a node first";
+        }
+        requestedDraining.put(nodeId, draining);
+        return null;
+    }
+
+    /** Returns the change that should follow {@code base}, or null if there is none. */
+    @Nullable
+    MapChange planChange(ClusterMap base) {
+        MapEditor map = new MapEditor(base);
+        updateMembers(base, map);
+        if (base.version == 0) {
+            if (!map.members.keySet().containsAll(config.founders())) {
+                return null;
+            }
+            addFoundingGroups(map);
+        }
+        recordProgress(map);
+        Set<String> lostNodeIds = map.members.keySet().stream()
+                .filter(nodeId -> heartbeats.getDownMillis(nodeId)
+                        >= config.rebuildDelay().toMillis())
+                .collect(Collectors.toSet());
+        ReplicaPlacer placer = new ReplicaPlacer(map, random);
+        placer.repairGroups(lostNodeIds);
+        boolean settled = heartbeats.getNowMillis() - lastMemberChangeMillis >= SETTLE_MILLIS;
+        boolean hasCreatedShards = map.nextShardId > config.firstShardId();
+        if (hasCreatedShards ? settled : map.members.size() >= config.initialNodeCount()) {
+            placer.addShards(config.replicationFactor());
+        }
+        if (settled) {
+            placer.rebalanceGroups();
+            LeaderBalancer balancer = new LeaderBalancer(map);
+            balancer.balanceLeaders();
+            balancer.markOverloadedShards(heartbeats::getSeatCount);
+        }
+        removeUnusedMembers(map, lostNodeIds);
+        return map.computeChange(base.version == 0 ? HexFormat.of().toHexDigits(random.nextLong()) : base.clusterId);
+    }
+
+    private void addFoundingGroups(MapEditor map) {
+        map.nextShardId = config.firstShardId();
+        map.putAssignment(Assignment.createUnformed(Assignment.CONTROL_GROUP, config.founders(), false)
+                .withFormed());
+        for (int shard : config.readOnlyShardIds()) {
+            map.putAssignment(Assignment.createUnformed(shard, config.founders(), true));
+        }
+    }
+
+    private void updateMembers(ClusterMap base, MapEditor map) {
+        for (Member member : base.members) {
+            if (member.live() && heartbeats.getDownMillis(member.nodeId()) >= 0) {
+                map.putMember(member.withLive(false));
+            }
+        }
+        for (String nodeId : heartbeats.getNodeIds()) {
+            Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
+            if (heartbeat != null) {
+                Member previous = base.findMember(nodeId);
+                map.putMember(heartbeat.member().withDraining(previous != null && previous.draining()));
+            }
+        }
+        requestedDraining.entrySet().removeIf(request -> {
+            Member member = base.findMember(request.getKey());
+            return member == null || member.draining() == request.getValue();
+        });
+        requestedDraining.forEach(
+                (nodeId, draining) -> map.putMember(map.getMember(nodeId).withDraining(draining)));
+        if (!base.members.equals(List.copyOf(map.members.values()))) {
+            lastMemberChangeMillis = heartbeats.getNowMillis();
+        }
+    }
+
+    /** Records the groups that have formed and the moves that have completed. */
+    private void recordProgress(MapEditor map) {
+        for (Assignment assignment : map.listAssignments()) {
+            Assignment.Move move = assignment.move();
+            if (!assignment.formed() && heartbeats.findLeader(assignment) != null) {
+                map.putAssignment(assignment.withFormed());
+            } else if (move != null) {
+                ReplicaReport report = heartbeats.findReplica(heartbeats.findLeader(assignment), assignment.shard());
+                if (report != null
+                        && report.completedMoveVersion() == move.version()
+                        && hasRecoveredJoiners(assignment)) {
+                    map.putAssignment(assignment.withReplicas(move.target()));
+                }
+            }
+        }
+    }
+
+    /** The replaced replica keeps its data until its replacement can serve. */
+    private boolean hasRecoveredJoiners(Assignment assignment) {
+        return assignment.getTarget().stream()
+                .filter(nodeId -> !assignment.replicas().contains(nodeId))
+                .map(nodeId -> heartbeats.findReplica(nodeId, assignment.shard()))
+                .allMatch(report -> report != null && !report.recovering());
+    }
+
+    /** Removes the lost nodes that hold nothing. One that returns joins as a new member. */
+    private void removeUnusedMembers(MapEditor map, Set<String> lostNodeIds) {
+        Set<String> unusedNodeIds = new HashSet<>(lostNodeIds);
+        map.assignments.values().forEach(assignment -> assignment.getHosts().forEach(unusedNodeIds::remove));
+        unusedNodeIds.forEach(map.members::remove);
+        unusedNodeIds.forEach(heartbeats::removeNode);
+    }
+}

@@ -1,0 +1,28 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.server.replication.ReplicatedLog;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The shard replicas and the gateway of this node, as {@link ClusterAgent} drives them. The methods that throw
+ * IOException may block and are called from one thread; the others must be thread-safe.
+ */
+public interface NodeServices {
+    ReplicatedLog startReplica(int shard, List<String> members) throws IOException;
+
+    /** Stops the replica if it runs, and deletes its data. */
+    void deleteReplica(int shard) throws IOException;
+
+    Set<Integer> listStoredShardIds() throws IOException;
+
+    int getSeatCount(int shard);
+
+    boolean hasOpenQuestions(int shard);
+
+    int getPlayerCount();
+
+    /** While {@code draining}, the gateway sends its players to other nodes between questions. */
+    void setDraining(boolean draining);
+}

@@ -1,0 +1,168 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.protocol.cluster.ClusterStatus.NodeStatus;
+import io.fairbuzz.protocol.cluster.ClusterStatus.ReplicaStatus;
+import io.fairbuzz.protocol.cluster.ClusterStatus.ShardStatus;
+import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
+import io.fairbuzz.server.config.ClusterConfig;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Combines a map and the latest heartbeats into one {@link ClusterStatus}. */
+final class StatusBuilder {
+    private final ClusterMap map;
+    private final HeartbeatTable heartbeats;
+    private final @Nullable String controlLeader;
+    private final List<String> risks = new ArrayList<>();
+    private final Map<String, Integer> replicaCounts = new HashMap<>();
+    private final Map<String, Integer> leaderCounts = new HashMap<>();
+
+    private StatusBuilder(ClusterMap map, HeartbeatTable heartbeats, @Nullable String controlLeader) {
+        this.map = map;
+        this.heartbeats = heartbeats;
+        this.controlLeader = controlLeader;
+    }
+
+    static ClusterStatus buildStatus(
+            ClusterConfig config, ClusterMap map, HeartbeatTable heartbeats, @Nullable String controlLeader) {
+        StatusBuilder builder = new StatusBuilder(map, heartbeats, controlLeader);
+        builder.addClusterRisks(config);
+        List<ShardStatus> shards = new ArrayList<>();
+        for (Assignment assignment : map.getAssignments()) {
+            ShardStatus status = builder.describeGroup(assignment);
+            if (!assignment.isControlGroup()) {
+                builder.countShard(status);
+                shards.add(status);
+            }
+        }
+        return new ClusterStatus(
+                map.version,
+                config.replicationFactor(),
+                controlLeader,
+                map.getHosts(Assignment.CONTROL_GROUP),
+                map.members.stream().map(builder::describeNode).toList(),
+                shards,
+                builder.risks);
+    }
+
+    private void addClusterRisks(ClusterConfig config) {
+        if (controlLeader == null) {
+            risks.add(
+                    "The control group has no reachable leader: rounds continue, but no replica is rebuilt or moved.");
+        }
+        if (map.shardIdsForNewRooms.isEmpty()) {
+            risks.add("No shard takes new rooms yet: " + map.members.size() + " of cluster.initial_node_count="
+                    + config.initialNodeCount() + " nodes have joined.");
+        }
+        long machineCount = ReplicaPlacer.countMachines(map.availableMembers);
+        if (machineCount < config.replicationFactor()) {
+            risks.add("The available machine count " + machineCount + " is below the replication factor "
+                    + config.replicationFactor() + ".");
+        }
+        if (config.replicationFactor() == 1) {
+            risks.add("The replication factor is 1: the loss of one disk loses rulings.");
+        }
+        map.members.stream()
+                .filter(member -> !member.live() && !member.draining())
+                .forEach(member -> risks.add("Node " + member.nodeId() + " is down."));
+    }
+
+    private ShardStatus describeGroup(Assignment assignment) {
+        String leader = heartbeats.findLeader(assignment);
+        long highestIndex = assignment.getHosts().stream()
+                .map(nodeId -> heartbeats.findReplica(nodeId, assignment.shard()))
+                .mapToLong(report -> report == null ? 0 : report.appliedIndex())
+                .max()
+                .orElse(0);
+        List<ReplicaStatus> replicas = new ArrayList<>();
+        for (String nodeId : assignment.getHosts()) {
+            ReplicaReport report = heartbeats.findReplica(nodeId, assignment.shard());
+            String role = nodeId.equals(leader) ? "leader" : describeRole(assignment, nodeId, report);
+            replicas.add(new ReplicaStatus(nodeId, role, report == null ? null : highestIndex - report.appliedIndex()));
+        }
+        String state = controlLeader == null ? "unknown" : assessGroup(assignment, leader, replicas);
+        return new ShardStatus(
+                assignment.shard(),
+                state,
+                leader,
+                assignment.readOnly(),
+                heartbeats.getSeatCount(assignment),
+                replicas);
+    }
+
+    private String describeRole(Assignment assignment, String nodeId, @Nullable ReplicaReport report) {
+        if (!map.isLive(nodeId)) {
+            return "down";
+        } else if (!assignment.replicas().contains(nodeId)) {
+            return "joining";
+        } else if (report == null) {
+            return "unknown";
+        }
+        return report.recovering() ? "recovering" : "follower";
+    }
+
+    /** Returns the group's state and adds its risks. */
+    private String assessGroup(Assignment assignment, @Nullable String leader, List<ReplicaStatus> replicas) {
+        String name = assignment.isControlGroup() ? "The control group" : "Shard " + assignment.shard();
+        List<Member> members = assignment.replicas().stream()
+                .map(nodeId -> Objects.requireNonNull(map.findMember(nodeId)))
+                .toList();
+        if (ReplicaPlacer.countMachines(members) < members.size()) {
+            risks.add(name + " has two replicas on one machine.");
+        }
+        List<String> problems = replicas.stream()
+                .filter(replica -> List.of("down", "unknown", "recovering").contains(replica.role()))
+                .map(replica -> replica.nodeId() + " is " + replica.role())
+                .toList();
+        String detail = problems.isEmpty() ? "." : ": " + String.join(", ", problems) + ".";
+        if (leader == null) {
+            risks.add(name + " has no leader" + detail);
+            return "unavailable";
+        } else if (!problems.isEmpty()) {
+            risks.add(name + " is below full replication" + detail);
+            return "degraded";
+        }
+        return assignment.move() == null ? "healthy" : "moving";
+    }
+
+    private void countShard(ShardStatus status) {
+        status.replicas().forEach(replica -> replicaCounts.merge(replica.nodeId(), 1, Integer::sum));
+        if (status.leader() != null) {
+            leaderCounts.merge(status.leader(), 1, Integer::sum);
+        }
+    }
+
+    private NodeStatus describeNode(Member member) {
+        String nodeId = member.nodeId();
+        Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
+        int replicaCount = replicaCounts.getOrDefault(nodeId, 0);
+        int playerCount = heartbeat == null ? 0 : heartbeat.playerCount();
+        boolean empty = replicaCount == 0
+                && !map.getHosts(Assignment.CONTROL_GROUP).contains(nodeId)
+                && (heartbeat == null ? !member.live() : playerCount == 0);
+        String state;
+        if (member.draining() && empty) {
+            state = "drained";
+        } else if (!member.live()) {
+            state = "down";
+        } else if (member.draining()) {
+            state = "draining";
+        } else {
+            state = heartbeat == null || heartbeat.ready() ? "up" : "starting";
+        }
+        return new NodeStatus(
+                nodeId,
+                member.httpUrl(),
+                member.machine(),
+                member.zone(),
+                state,
+                replicaCount,
+                leaderCounts.getOrDefault(nodeId, 0),
+                playerCount);
+    }
+}

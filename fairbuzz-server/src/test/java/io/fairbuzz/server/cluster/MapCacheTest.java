@@ -1,0 +1,72 @@
+package io.fairbuzz.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MapCacheTest {
+    @Test
+    void servesChangesWhileItHoldsThemAndTheWholeMapOtherwise() {
+        int version = MapCache.MAX_RECENT_CHANGE_COUNT + 10;
+        MapCache source = createCache(version);
+        assertThat(source.getChangesAfter(version)).isEmpty();
+        assertThat(source.getChangesAfter(version - 2))
+                .containsExactly(createChange("a", version - 1), createChange("a", version));
+        assertThat(source.getChangesAfter(3)).containsExactly(source.getMap().toSnapshot());
+
+        MapCache stale = createCache(3);
+        stale.acceptChanges(source.getChangesAfter(3));
+        assertThat(stale.getShardIds()).containsExactly(version);
+    }
+
+    @Test
+    void ignoresOldChangesGapsAndOtherClusters() {
+        MapCache cache = createCache(5);
+        cache.acceptChanges(List.of(createChange("a", 1), createChange("a", 7), createChange("b", 6)));
+
+        assertThat(cache.getMap().version).isEqualTo(5);
+        assertThat(cache.getShardIds()).containsExactly(5);
+    }
+
+    @Test
+    void aStoredMapIsReadBackAndItsCorruptionIsDetected(@TempDir Path directory) throws IOException {
+        ClusterMap map = PlannerFixture.formCluster(5).map;
+        MapFile.writeSnapshot(directory, map);
+        assertThat(MapFile.readSnapshot(directory)).isEqualTo(map.toSnapshot());
+
+        byte[] bytes = Files.readAllBytes(directory.resolve(MapFile.NAME));
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(directory.resolve(MapFile.NAME), bytes);
+        assertThatThrownBy(() -> MapFile.readSnapshot(directory)).hasMessageContaining(MapFile.NAME);
+    }
+
+    private static MapCache createCache(int version) {
+        MapCache cache = new MapCache();
+        cache.acceptChanges(IntStream.rangeClosed(1, version)
+                .mapToObj(next -> createChange("a", next))
+                .toList());
+        return cache;
+    }
+
+    /** Replaces shard {@code version - 1} with shard {@code version}. */
+    private static MapChange createChange(String clusterId, int version) {
+        Assignment assignment = Assignment.createUnformed(version, List.of("n1"), false);
+        return new MapChange(
+                MapChange.FORMAT,
+                clusterId,
+                version - 1L,
+                version,
+                List.of(),
+                List.of(),
+                List.of(assignment),
+                List.of(version - 1),
+                version + 1);
+    }
+}

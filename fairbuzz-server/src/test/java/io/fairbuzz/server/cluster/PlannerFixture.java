@@ -1,0 +1,137 @@
+package io.fairbuzz.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
+import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.config.HostPort;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** Runs a {@link MapPlanner} against model nodes that follow the map at once, and checks each resulting map. */
+final class PlannerFixture {
+    static final int REBUILD_DELAY_SECONDS = 20;
+
+    final Map<String, Member> runningNodes = new TreeMap<>();
+    final ClusterConfig config;
+    MapPlanner planner;
+    ClusterMap map = ClusterMap.EMPTY;
+    int startedMoveCount;
+    boolean movesComplete = true;
+    private final SplittableRandom random;
+    private int addedNodeCount;
+
+    PlannerFixture(int replicationFactor, int initialNodeCount, List<Integer> readOnlyShardIds, long seed) {
+        config = new ClusterConfig(
+                List.of("n1", "n2", "n3"),
+                List.of(),
+                replicationFactor,
+                initialNodeCount,
+                readOnlyShardIds,
+                readOnlyShardIds.isEmpty() ? 0 : 100,
+                Duration.ofSeconds(REBUILD_DELAY_SECONDS));
+        random = new SplittableRandom(seed);
+        replaceControlLeader();
+    }
+
+    /** Forms a cluster in which each node is its own machine, in one zone. */
+    static PlannerFixture formCluster(int nodeCount) {
+        PlannerFixture fixture = new PlannerFixture(3, nodeCount, List.of(), 1);
+        fixture.addNodes(nodeCount, Integer.MAX_VALUE, 1);
+        fixture.runSeconds(10);
+        return fixture;
+    }
+
+    void replaceControlLeader() {
+        planner = new MapPlanner(config, random);
+    }
+
+    void addNodes(int count, int machineCount, int zoneCount) {
+        for (int index = 0; index < count; index++) {
+            int machine = addedNodeCount++ % machineCount;
+            String nodeId = "n" + addedNodeCount;
+            runningNodes.put(
+                    nodeId,
+                    new Member(
+                            nodeId,
+                            "http://" + nodeId,
+                            new HostPort(nodeId, 1),
+                            "m" + machine,
+                            "z" + machine % zoneCount,
+                            true,
+                            false));
+        }
+    }
+
+    void runSeconds(int secondCount) {
+        for (int second = 0; second < secondCount; second++) {
+            sendHeartbeats();
+            MapChange change = planner.planChange(map);
+            if (change != null) {
+                map = map.applyChanges(
+                        List.of(ClusterJson.decodeValue(ClusterJson.encodeValue(change), MapChange.class)));
+                checkInvariants();
+            }
+            planner.heartbeats.advanceClock(1000);
+        }
+    }
+
+    ClusterStatus getStatus() {
+        return StatusBuilder.buildStatus(config, map, planner.heartbeats, "n1");
+    }
+
+    private void sendHeartbeats() {
+        Map<String, List<ReplicaReport>> reports = new HashMap<>();
+        for (Assignment assignment : map.getAssignments()) {
+            List<String> running = assignment.replicas().stream()
+                    .filter(runningNodes::containsKey)
+                    .toList();
+            int requiredCount = assignment.formed()
+                    ? assignment.replicas().size() / 2 + 1
+                    : assignment.replicas().size();
+            String leader = running.size() >= requiredCount ? running.getFirst() : "";
+            boolean moved = movesComplete
+                    && assignment.move() != null
+                    && assignment.getTarget().stream()
+                            .allMatch(nodeId -> runningNodes.containsKey(nodeId)
+                                    || assignment.replicas().contains(nodeId));
+            for (String nodeId : assignment.getHosts()) {
+                reports.computeIfAbsent(nodeId, key -> new ArrayList<>())
+                        .add(new ReplicaReport(
+                                assignment.shard(),
+                                nodeId.equals(leader),
+                                false,
+                                1,
+                                1,
+                                0,
+                                moved ? assignment.move().version() : 0));
+            }
+        }
+        runningNodes.forEach((nodeId, member) -> planner.recordHeartbeat(
+                map,
+                new Heartbeat(member, map.clusterId, map.version, true, 0, reports.getOrDefault(nodeId, List.of()))));
+    }
+
+    private void checkInvariants() {
+        for (Assignment assignment : map.getAssignments()) {
+            int expectedSize = assignment.isControlGroup() || assignment.readOnly() ? 3 : config.replicationFactor();
+            assertThat(assignment.getHosts()).allMatch(nodeId -> map.findMember(nodeId) != null);
+            assertThat(assignment.getTarget().stream()
+                            .map(nodeId -> map.findMember(nodeId).machine())
+                            .distinct()
+                            .count())
+                    .as("machines of %s", assignment)
+                    .isEqualTo(expectedSize);
+            if (assignment.move() != null && assignment.move().version() == map.version) {
+                startedMoveCount++;
+            }
+        }
+    }
+}
