@@ -4,6 +4,7 @@ import io.fairbuzz.cli.cluster.ClusterCommand;
 import io.fairbuzz.cli.cluster.DrainCommand;
 import io.fairbuzz.cli.cluster.NodeCommand;
 import io.fairbuzz.cli.cluster.StatusCommand;
+import io.fairbuzz.cli.demo.DemoCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -34,6 +35,7 @@ public final class Main {
         commandLine.addSubcommand(new StatusCommand());
         commandLine.addSubcommand(new DrainCommand());
         commandLine.addSubcommand(new VerifyCommand());
+        commandLine.addSubcommand(new DemoCommand());
         commandLine.addSubcommand(new CommandLine.HelpCommand());
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::reportFailure);
     }
