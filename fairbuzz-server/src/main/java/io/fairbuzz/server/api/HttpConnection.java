@@ -3,7 +3,6 @@ package io.fairbuzz.server.api;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -28,6 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One HTTP/1.1 connection, confined to its event loop. Pipelined requests run concurrently and are answered in order.
+ * {@code HttpServerCodec} bounds them: it fails the connection at more than 128 unanswered requests.
  *
  * <p>It replaces {@code HttpObjectAggregator}, which buffers a body before the credential is checked and writes its 413
  * out of order. The body of a rejected request is read and discarded, because closing a socket with unread data resets
@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
-    private static final int MAX_PIPELINE_DEPTH = 128;
     private static final long MAX_DISCARDED_BYTES = 64L << 20;
 
     private static final class Exchange {
@@ -79,7 +78,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        updateBackpressure(context.channel());
+        context.channel().config().setAutoRead(context.channel().isWritable());
     }
 
     /** The idle event counts from the last response, so it also ends a body that arrives too slowly. */
@@ -109,10 +108,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         receivingExchange = exchange;
         try {
             exchange.request = router.resolveRequest(head);
-            if (unansweredExchanges.size() > MAX_PIPELINE_DEPTH) {
-                throw new ApiException(
-                        ErrorCode.OVERLOADED, "a connection may pipeline at most " + MAX_PIPELINE_DEPTH + " requests");
-            }
             if (HttpUtil.getContentLength(head, 0L) > HostLimits.MAX_BODY_BYTES) {
                 throw createBodySizeError();
             }
@@ -191,11 +186,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (finalWrite != null && receivingExchange == null) {
             finalWrite.addListener(ChannelFutureListener.CLOSE);
         }
-        updateBackpressure(context.channel());
-    }
-
-    private void updateBackpressure(Channel channel) {
-        channel.config().setAutoRead(channel.isWritable() && unansweredExchanges.size() < MAX_PIPELINE_DEPTH);
     }
 
     private static ApiException createBodySizeError() {

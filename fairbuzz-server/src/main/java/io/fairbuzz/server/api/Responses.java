@@ -9,6 +9,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
+import java.time.Instant;
+import java.util.Date;
 import java.util.Locale;
 
 /** Builds responses. Their bodies are unpooled heap buffers, so a response that is never written leaks nothing. */
@@ -28,6 +30,7 @@ final class Responses {
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set(HttpHeaderNames.DATE, Date.from(Instant.now()))
                 .set(CONTENT_TYPE_OPTIONS, "nosniff");
         return response;
     }

@@ -1,0 +1,102 @@
+package io.fairbuzz.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.protocol.host.HostLimits;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HttpConnectionTest {
+    private static final String BODY = "{\"prompt\":1}";
+    private static final String LAST_REQUEST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+    @AutoClose
+    private final ApiServer server = new ApiServer();
+
+    @AutoClose
+    private Socket socket;
+
+    @BeforeEach
+    void openSocket() throws IOException {
+        socket = server.openSocket();
+    }
+
+    @Test
+    void runsPipelinedRequestsConcurrentlyAndAnswersInOrder() throws IOException {
+        CompletableFuture<HostReply> firstReply = new CompletableFuture<>();
+        server.shard = request -> {
+            if (((HostRequest.OpenQuestion) request).question() == 1) {
+                return firstReply;
+            }
+            firstReply.completeAsync(() -> new HostReply.Created(false));
+            return CompletableFuture.completedFuture(new HostReply.Failure(HostReply.Reason.PREVIOUS_QUESTION_OPEN));
+        };
+        sendText(createHead(1, "Content-Length: 12") + BODY + "GET /v1/feeds HTTP/1.1\r\n\r\n"
+                + createHead(2, "Content-Length: 12") + BODY + LAST_REQUEST);
+        assertThat(readStatusesUntilClose()).containsExactly(201, 401, 409, 200);
+    }
+
+    @Test
+    void closesAConnectionWithTooManyUnansweredRequests() throws IOException {
+        server.shard = _ -> new CompletableFuture<>();
+        sendText((createHead(1, "Content-Length: 12") + BODY).repeat(128) + LAST_REQUEST);
+        assertThat(readStatusesUntilClose()).isEmpty();
+        assertThat(server.shardRequests).hasSize(128);
+    }
+
+    @Test
+    void delivers413ToAClientThatSendsItsWholeBodyFirst() throws IOException {
+        sendText(createHead(1, "Connection: close\r\nContent-Length: 8000000") + " ".repeat(8_000_000));
+        assertThat(readStatusesUntilClose()).containsExactly(413);
+    }
+
+    @Test
+    void limitsAChunkedBodyAndKeepsTheConnection() throws IOException {
+        for (int size : List.of(HostLimits.MAX_BODY_BYTES + 1, HostLimits.MAX_BODY_BYTES)) {
+            sendText(createHead(1, "Transfer-Encoding: chunked") + Integer.toHexString(size) + "\r\n" + BODY
+                    + " ".repeat(size - BODY.length()) + "\r\n0\r\n\r\n");
+        }
+        sendText(LAST_REQUEST);
+        assertThat(readStatusesUntilClose()).containsExactly(413, 201, 200);
+    }
+
+    @Test
+    void sendsContinueOnlyForAnAcceptableRequest() throws IOException {
+        sendText(createHead(1, "Expect: 100-continue\r\nContent-Length: 12")
+                + BODY
+                + createHead(2, "Expect: 100-continue\r\nContent-Length: 2000000"));
+        assertThat(readStatusesUntilClose()).containsExactly(100, 201, 413);
+    }
+
+    @Test
+    void rejectsMalformedRequests() throws IOException {
+        sendText("GET /sdk/%zz HTTP/1.1\r\n\r\n" + createHead(1, "Content-Length: many"));
+        assertThat(readStatusesUntilClose()).containsExactly(400, 400);
+    }
+
+    private String createHead(int question, String headers) {
+        return "PUT " + ApiServer.ROOM_PATH + "/questions/" + question + " HTTP/1.1\r\nAuthorization: bearer "
+                + server.keys.apiKeys().getFirst() + "\r\n" + headers + "\r\n\r\n";
+    }
+
+    private void sendText(String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+    }
+
+    private List<Integer> readStatusesUntilClose() throws IOException {
+        return Pattern.compile("HTTP/1.1 (\\d{3})")
+                .matcher(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                .results()
+                .map(match -> Integer.valueOf(match.group(1)))
+                .toList();
+    }
+}
