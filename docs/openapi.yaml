@@ -126,6 +126,30 @@ paths:
           description: The next rulings, without gaps.
           content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/shards/{shard}/backup:
+    parameters:
+      - {name: shard, in: path, required: true, schema: {type: integer}}
+    get:
+      operationId: exportBackupPage
+      summary: Export a page of a shard's rooms and rulings, for `fairbuzz backup`
+      parameters:
+        - {name: after, in: query, description: "The previous page's last key, in hex.", schema: {type: string}}
+      responses:
+        "200":
+          description: The page. One without values is the last.
+          content: {application/octet-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: importBackupPage
+      summary: Import an exported page into a read-only shard, for `fairbuzz restore`
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string}}}
+      responses:
+        "200":
+          description: The page is durable.
+          content: {application/json: {schema: {type: object, properties: {value_count: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
       operationId: getClusterStatus

@@ -1,5 +1,7 @@
 package io.fairbuzz.cli;
 
+import io.fairbuzz.cli.backup.BackupCommand;
+import io.fairbuzz.cli.backup.RestoreCommand;
 import io.fairbuzz.cli.cluster.ClusterCommand;
 import io.fairbuzz.cli.cluster.DrainCommand;
 import io.fairbuzz.cli.cluster.NodeCommand;
@@ -36,6 +38,8 @@ public final class Main {
         commandLine.addSubcommand(new DrainCommand());
         commandLine.addSubcommand(new VerifyCommand());
         commandLine.addSubcommand(new DemoCommand());
+        commandLine.addSubcommand(new BackupCommand());
+        commandLine.addSubcommand(new RestoreCommand());
         commandLine.addSubcommand(new CommandLine.HelpCommand());
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::reportFailure);
     }

@@ -7,8 +7,10 @@ import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.config.NodeConfig;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** A blocking client of the {@code /v1/cluster} routes. */
 public final class AdminClient implements AutoCloseable {
@@ -26,14 +28,31 @@ public final class AdminClient implements AutoCloseable {
         sendRequest(draining ? "PUT" : "DELETE", "/v1/cluster/nodes/" + NodeConfig.parseNodeId(nodeId) + "/drain");
     }
 
+    public byte[] exportPage(int shard, byte[] afterKey) throws IOException {
+        return sendRequest(
+                "GET", getBackupPath(shard) + "?after=" + HexFormat.of().formatHex(afterKey));
+    }
+
+    public void importPage(int shard, byte[] page) throws IOException {
+        sendRequest("POST", getBackupPath(shard), page);
+    }
+
     @Override
     public void close() {
         client.close();
     }
 
+    private static String getBackupPath(int shard) {
+        return "/v1/cluster/shards/" + shard + "/backup";
+    }
+
     private byte[] sendRequest(String method, String target) throws IOException {
+        return sendRequest(method, target, null);
+    }
+
+    private byte[] sendRequest(String method, String target, byte @Nullable [] body) throws IOException {
         try {
-            return client.sendWithRetry(method, target, null)
+            return client.sendWithRetry(method, target, body)
                     .thenApply(HostResponse::requireSuccess)
                     .join()
                     .body();

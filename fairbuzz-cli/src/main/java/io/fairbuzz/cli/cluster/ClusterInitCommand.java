@@ -1,5 +1,6 @@
 package io.fairbuzz.cli.cluster;
 
+import io.fairbuzz.cli.backup.BackupFile;
 import io.fairbuzz.cli.launcher.ClusterDirectory;
 import io.fairbuzz.server.config.Seed;
 import java.io.IOException;
@@ -49,6 +50,9 @@ final class ClusterInitCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Adds a setting to the file. Repeatable.")
     private Map<String, String> extraSettings = new HashMap<>();
 
+    @Option(names = "--for-backup", paramLabel = "FILE", description = "Prepares a new cluster to restore this backup.")
+    private @Nullable Path backupFile;
+
     @Override
     public Integer call() throws IOException {
         List<String> founders =
@@ -62,6 +66,9 @@ final class ClusterInitCommand implements Callable<Integer> {
         settings.put("cluster.replication_factor", replicationFactor);
         if (initialNodeCount != null) {
             settings.put("cluster.initial_node_count", initialNodeCount.toString());
+        }
+        if (backupFile != null) {
+            settings.putAll(BackupFile.readClusterSettings(backupFile));
         }
         settings.putAll(extraSettings);
         ClusterDirectory directory = new ClusterDirectory(outputDirectory);

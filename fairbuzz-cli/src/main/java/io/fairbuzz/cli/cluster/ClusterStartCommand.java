@@ -1,5 +1,6 @@
 package io.fairbuzz.cli.cluster;
 
+import io.fairbuzz.cli.backup.BackupFile;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
 import java.io.IOException;
@@ -37,6 +38,9 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a setting of every node. Repeatable.")
     private Map<String, String> overrides = new HashMap<>();
 
+    @Option(names = "--for-backup", paramLabel = "FILE", description = "Prepares a new cluster to restore this backup.")
+    private @Nullable Path backupFile;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         int storedNodeCount = LocalCluster.countStoredNodes(directory);
@@ -44,6 +48,9 @@ final class ClusterStartCommand implements Callable<Integer> {
         if (count < storedNodeCount) {
             throw new IllegalArgumentException(
                     "--nodes " + count + " is less than the " + storedNodeCount + " nodes stored in " + directory);
+        }
+        if (backupFile != null) {
+            LocalCluster.initializeDirectory(directory, count, BackupFile.readClusterSettings(backupFile));
         }
         LocalClusterOptions options =
                 LocalClusterOptions.of(directory, count).withBasePort(basePort).withNodeSettings(slot -> overrides);

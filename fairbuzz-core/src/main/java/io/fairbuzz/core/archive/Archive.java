@@ -138,7 +138,7 @@ public final class Archive {
     /** Returns the next page of everything but the live state; an empty page is the last. */
     public List<StoredValue> exportValues(byte[] afterKey) {
         return store.scan(afterKey, EXPORT_PAGE_BYTES).stream()
-                .filter(value -> !Arrays.equals(value.key(), ArchiveKeys.createLiveStateKey()))
+                .filter(Archive::isExportable)
                 .toList();
     }
 
@@ -146,6 +146,9 @@ public final class Archive {
     public long importValues(List<StoredValue> values) {
         long feedPosition = 0;
         for (StoredValue value : values) {
+            if (!isExportable(value)) {
+                continue;
+            }
             store.put(value.key(), value.value());
             feedPosition = Math.max(feedPosition, ArchiveKeys.parseFeedPosition(value.key()));
         }
@@ -179,6 +182,10 @@ public final class Archive {
                     "the store lacks key=" + HexFormat.of().formatHex(key));
         }
         return new BinaryReader(bytes);
+    }
+
+    private static boolean isExportable(StoredValue value) {
+        return !Arrays.equals(value.key(), ArchiveKeys.createLiveStateKey());
     }
 
     private static int countPages(RulingHeader header) {

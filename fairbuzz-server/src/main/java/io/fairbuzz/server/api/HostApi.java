@@ -52,6 +52,7 @@ public final class HostApi implements AutoCloseable {
                 new RoomRoutes(shards, cluster, new RoomPlacer(cluster, transport), security, workers).getRoutes());
         routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
         routes.addAll(new OperatorRoutes(admin, registry, isReady, workers).getRoutes());
+        routes.addAll(new BackupRoutes(shards).getRoutes());
         routes.addAll(new PageRoutes(workers).getRoutes());
         Gauge.builder("fairbuzz.ready", () -> isReady.getAsBoolean() ? 1 : 0).register(registry);
         Gauge.builder("fairbuzz.reload.failed", () -> security.hasReloadFailure() ? 1 : 0)

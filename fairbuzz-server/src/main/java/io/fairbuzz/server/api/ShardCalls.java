@@ -30,6 +30,10 @@ final class ShardCalls {
                 shard, request, ErrorCode.FEED_NOT_FOUND, "feed id=" + ApiException.truncateValue(partitionId));
     }
 
+    CompletableFuture<HostReply> callBackup(int shard, HostRequest request) {
+        return callShard(shard, request, ErrorCode.FEED_NOT_FOUND, "shard=" + shard);
+    }
+
     /** A node's own store cannot prove a negative, so everything but a ruling is a 503. */
     CompletableFuture<HostReply> readLocalRuling(HostRequest.GetRuling request) {
         return client.readLocalRuling(RoomIds.parseShard(request.roomId()), request)
@@ -50,6 +54,9 @@ final class ShardCalls {
             throw createAbsenceError(absentCode, subject);
         }
         if (cluster.getReplicas(shard).isEmpty()) {
+            if (cluster.isReadOnly(shard)) {
+                throw createError(HostReply.Reason.NOT_IN_BACKUP, subject);
+            }
             // The cached map may be stale, so only the control leader can tell that the shard does not exist.
             return admin.getStatus().handle((status, failure) -> {
                 boolean isAbsent = failure == null
