@@ -56,7 +56,13 @@ export function createChart(ranking, winner) {
       'ol',
       { 'aria-label': 'Ranking' },
       ...ranking.map((entry) =>
-        createElement('li', getAttributes(entry), createRankLabel(entry), createBar(entry, scaleUs)),
+        createElement(
+          'li',
+          getAttributes(entry),
+          createRankLabel(entry),
+          createBar(entry, scaleUs),
+          createAnnotations(entry),
+        ),
       ),
     ),
     createElement(
@@ -78,28 +84,28 @@ function createArrivalLabel(entry) {
 
 /** @param {ChartEntry} entry */
 function createRankLabel(entry) {
-  const label = createElement(
+  return createElement(
     'div',
     { class: 'entry-label' },
     createElement('span', { class: 'number' }, `${entry.rank}.`),
     createPlayerLabel(entry.player_id),
+    createElement('span', { class: 'number' }, formatDuration(entry.reaction_us)),
   );
-  if (entry.correct !== null) {
-    const [symbol, severity, title] = entry.correct ? ['✓', 'success', 'Correct'] : ['✗', 'failure', 'Incorrect'];
-    label.append(createElement('span', { class: 'number', 'data-severity': severity, title }, symbol));
+}
+
+/** @param {ChartEntry} entry */
+function createAnnotations({ correct, choice, flags }) {
+  const annotations = createElement('small', { class: 'entry-label' });
+  if (correct !== null) {
+    const [symbol, severity, title] = correct ? ['✓', 'success', 'Correct'] : ['✗', 'failure', 'Incorrect'];
+    annotations.append(createElement('span', { class: 'number', 'data-severity': severity, title }, symbol));
   }
-  if (entry.choice !== null) label.append(createElement('small', { class: 'truncated', dir: 'auto' }, entry.choice));
-  for (const flag of entry.flags) {
-    label.append(
-      createElement(
-        'small',
-        { class: 'truncated', 'data-severity': 'warning', title: flag },
-        `⚑ ${flag.replaceAll('_', ' ')}`,
-      ),
-    );
+  if (choice !== null) annotations.append(createElement('span', { class: 'truncated', dir: 'auto' }, choice));
+  for (const flag of flags) {
+    const attributes = { class: 'truncated', 'data-severity': 'warning', title: flag };
+    annotations.append(createElement('span', attributes, `⚑ ${flag.replaceAll('_', ' ')}`));
   }
-  label.append(createElement('span', { class: 'number' }, formatDuration(entry.reaction_us)));
-  return label;
+  return annotations;
 }
 
 /**

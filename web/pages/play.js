@@ -9,6 +9,8 @@ const countdown = /** @type {HTMLProgressElement} */ (getElement('countdown'));
 let playerId = '';
 let displayedQuestion = 0;
 let isRulingDisplayed = false;
+/** The ruling reports a late answer as `no_answer`, and the refusal that explains it can arrive before or after it. */
+let lateQuestion = 0;
 
 addEventListener('hashchange', () => location.reload());
 const token = new URLSearchParams(location.hash.slice(1)).get('token');
@@ -41,7 +43,7 @@ function addListeners(player) {
     }),
   );
   player.on('refusal', ({ question, reason }) => {
-    // A late answer is refused after the ruling, and the refusal explains the ruling's `no_answer`.
+    if (reason === 'late') lateQuestion = question;
     if (reason === 'late' && question === displayedQuestion) showOutcome(describeRefusal(reason));
     else showProgress(question, describeRefusal(reason));
   });
@@ -137,7 +139,7 @@ function showRuling(ruling) {
   isRulingDisplayed = true;
   controls.hidden = true;
   getElement('pass').hidden = true;
-  showOutcome(describeRuling(ruling, playerId));
+  showOutcome(ruling.question === lateQuestion ? describeRefusal('late') : describeRuling(ruling, playerId));
   const rows = ruling.top.map((entry) =>
     createElement(
       'li',
