@@ -1,0 +1,156 @@
+package io.fairbuzz.core.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.recovery.RecoveryRule.Stage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Node IDs are single letters, so "abc" is a list of three nodes. The local node is "a". */
+class RecoveryRuleTest {
+    private static List<String> parseNodes(String letters) {
+        return letters.chars().mapToObj(Character::toString).toList();
+    }
+
+    private static ReplicaReport createReport(String nodeId, long lastIndex, String members) {
+        return createReport(nodeId, lastIndex, members, "", members, null);
+    }
+
+    private static ReplicaReport createReport(
+            String nodeId, long lastIndex, String members, String oldMembers, String initialMembers, String leader) {
+        return new ReplicaReport(
+                nodeId,
+                lastIndex,
+                lastIndex == 0 ? LogPosition.EMPTY : new LogPosition(1, lastIndex),
+                parseNodes(lastIndex == 0 ? "" : members),
+                parseNodes(oldMembers),
+                List.of(),
+                parseNodes(initialMembers),
+                leader,
+                Stage.COLLECTING);
+    }
+
+    private static List<ReplicaReport> createReports(String nodeIds, long lastIndex, String members) {
+        return parseNodes(nodeIds).stream()
+                .map(nodeId -> createReport(nodeId, lastIndex, members))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a, '', false, true",
+        "ab, '', true, false",
+        "ab, b, false, true",
+        "abc, b, true, false",
+        "abc, bx, true, false",
+        "abc, bc, false, true",
+        "abcde, bc, true, false",
+        "abcde, bcd, false, false",
+        "abcde, bcd, true, true",
+        "abcde, bcde, false, true",
+        "bcd, b, true, false",
+        "bcd, bc, false, true"
+    })
+    void needsReportsThatIntersectEveryQuorum(
+            String members, String reporters, boolean earlierVotesExpired, boolean expected) {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes(members));
+
+        assertThat(rule.evaluateRound(
+                        createReport("a", 5, members), createReports(reporters, 5, members), earlierVotesExpired))
+                .isEqualTo(expected);
+        assertThat(rule.canSupportCandidate(new LogPosition(9, 9))).isEqualTo(expected);
+        assertThat(rule.getMissingNodes().isEmpty()).isEqualTo(expected);
+    }
+
+    @Test
+    void supportsNoCandidateBehindTheBestReportUntilThatReportShrinks() {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes("abc"));
+        ReplicaReport local = createReport("a", 0, "abc");
+
+        rule.evaluateRound(local, List.of(createReport("b", 9, "abc"), createReport("c", 4, "abc")), false);
+        assertThat(rule.getAdoptedTerm()).isEqualTo(9);
+        assertThat(rule.canSupportCandidate(new LogPosition(1, 8))).isFalse();
+
+        rule.evaluateRound(local, createReports("c", 4, "abc"), true);
+        assertThat(rule.canSupportCandidate(new LogPosition(1, 8)))
+                .as("after an incomplete round")
+                .isFalse();
+
+        rule.evaluateRound(local, createReports("bc", 20, "abc"), true);
+        assertThat(rule.canSupportCandidate(new LogPosition(1, 9)))
+                .as("after the logs grew")
+                .isTrue();
+
+        rule.evaluateRound(local, createReports("bc", 8, "abc"), true);
+        assertThat(rule.canSupportCandidate(new LogPosition(1, 8)))
+                .as("after b lost an unsynced entry")
+                .isTrue();
+    }
+
+    @Test
+    void bootstrapNeedsEveryMemberToBeEmptyAndToAgree() {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes("abcde"));
+        ReplicaReport local = createReport("a", 0, "abcde");
+
+        assertThat(rule.evaluateRound(local, createReports("bcd", 0, "abcde"), true))
+                .isFalse();
+        assertThat(rule.evaluateRound(local, createReports("bcde", 0, "bcdef"), true))
+                .isFalse();
+        assertThat(rule.evaluateRound(local, createReports("bcde", 0, "edcba"), false))
+                .isTrue();
+        assertThat(rule.canSupportCandidate(LogPosition.EMPTY)).isTrue();
+    }
+
+    @Test
+    void followsTheBestLogToBothSidesOfAMembershipChange() {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes("abc"));
+        ReplicaReport local = createReport("a", 3, "abc");
+        ReplicaReport joint = createReport("b", 7, "ade", "abc", "", null);
+
+        rule.evaluateRound(local, List.of(joint), true);
+
+        assertThat(rule.getMissingNodes()).containsExactly("c", "d", "e");
+        assertThat(rule.getNodesToAsk()).containsExactly("b", "c", "d", "e");
+    }
+
+    @Test
+    void waitsForInitialMembersThatNoLogKnowsUnlessALeaderReports() {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes("ade"));
+        ReplicaReport local = createReport("a", 0, "ade");
+
+        rule.evaluateRound(local, createReports("bc", 3, "abc"), true);
+        assertThat(rule.getMissingNodes()).containsExactly("d", "e");
+
+        ReplicaReport leader = createReport("b", 3, "abc", "", "", "b");
+        assertThat(rule.evaluateRound(local, List.of(leader, createReport("c", 3, "abc")), true))
+                .isTrue();
+    }
+
+    @Test
+    void waitsForALeaderThatOthersHear() {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes("abcde"));
+        List<ReplicaReport> followers = parseNodes("bcd").stream()
+                .map(nodeId -> createReport(nodeId, 5, "abcde", "", "", "e"))
+                .toList();
+
+        rule.evaluateRound(createReport("a", 5, "abcde"), followers, true);
+
+        assertThat(rule.getMissingNodes()).containsExactly("e");
+    }
+
+    @Test
+    void overrideWaivesOnlyTheLostNodes() {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes("abc"));
+        ReplicaReport local = createReport("a", 2, "abc");
+        rule.declareLost(List.of("c"));
+        rule.markCaughtUp();
+
+        assertThat(rule.evaluateRound(local, List.of(), true)).isFalse();
+        assertThat(rule.getStage()).isEqualTo(Stage.COLLECTING);
+        assertThat(rule.evaluateRound(local, createReports("b", 5, "abc"), false))
+                .isTrue();
+        assertThat(rule.canSupportCandidate(local.lastLogPosition())).isFalse();
+    }
+}
