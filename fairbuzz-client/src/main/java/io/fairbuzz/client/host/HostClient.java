@@ -121,6 +121,12 @@ public final class HostClient implements AutoCloseable {
         return transport.sendWithRetry(createCall(method, target, body));
     }
 
+    /** Like {@link #sendOnce}, with retries on any node. Skips {@code firstNodeIndex} if it has just failed. */
+    public CompletableFuture<HostResponse> sendWithRetry(
+            int firstNodeIndex, String method, String target, byte @Nullable [] body) {
+        return transport.sendWithRetry(firstNodeIndex, createCall(method, target, body));
+    }
+
     /** Fails the unfinished calls and closes the connections. */
     @Override
     public void close() {

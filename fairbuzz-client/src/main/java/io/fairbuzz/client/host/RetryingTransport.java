@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -52,16 +53,25 @@ final class RetryingTransport implements AutoCloseable {
         return CompletableFuture.completedFuture(call).thenComposeAsync(pool::sendCall, eventLoop);
     }
 
+    CompletableFuture<HostResponse> sendWithRetry(HostCall call) {
+        return startRetryLoop(call, () -> {
+            rotationIndex = selectNodeAfter(rotationIndex);
+            return rotationIndex;
+        });
+    }
+
+    CompletableFuture<HostResponse> sendWithRetry(int firstNodeIndex, HostCall call) {
+        NodePool pool = pools.get(firstNodeIndex);
+        return startRetryLoop(call, () -> pool.hasRecentFailure() ? selectNodeAfter(firstNodeIndex) : firstNodeIndex);
+    }
+
     /** Completes with the first response that is not retryable, or with the last outcome at the retry timeout. */
     @SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
-    CompletableFuture<HostResponse> sendWithRetry(HostCall call) {
+    private CompletableFuture<HostResponse> startRetryLoop(HostCall call, IntSupplier firstNodeSelector) {
         RetryLoop retryLoop = new RetryLoop(call);
         unfinishedResults.add(retryLoop.result);
         retryLoop.result.whenComplete((_, _) -> unfinishedResults.remove(retryLoop.result));
-        eventLoop.execute(() -> {
-            rotationIndex = selectNodeAfter(rotationIndex);
-            retryLoop.startAttempt(1, rotationIndex);
-        });
+        eventLoop.execute(() -> retryLoop.startAttempt(1, firstNodeSelector.getAsInt()));
         return retryLoop.result;
     }
 

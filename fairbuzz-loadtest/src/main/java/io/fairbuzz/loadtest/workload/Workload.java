@@ -28,6 +28,27 @@ public record Workload(
         return (round - 1) * roundIntervalMicros;
     }
 
+    public Workload withFaults(List<Fault> newFaults) {
+        return new Workload(
+                name,
+                seed,
+                roomCount,
+                playerCount,
+                roomSizes,
+                roundCount,
+                roundIntervalMicros,
+                promptSpreadMicros,
+                question,
+                reaction,
+                links,
+                clockDriftPpm,
+                behaviors,
+                churnPerRound,
+                joinEvents,
+                linkEvents,
+                newFaults);
+    }
+
     /** A class of links. With a {@code trace}, {@code rttMicros} and {@code jitterMicros} are 0. */
     public record LinkClass(
             String name,

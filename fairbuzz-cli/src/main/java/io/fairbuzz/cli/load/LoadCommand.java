@@ -1,0 +1,122 @@
+package io.fairbuzz.cli.load;
+
+import io.fairbuzz.cli.launcher.CpuList;
+import io.fairbuzz.cli.launcher.LocalCluster;
+import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.loadtest.generator.Coordinator;
+import io.fairbuzz.loadtest.generator.WorkerSizing;
+import io.fairbuzz.loadtest.report.OutputDirectory;
+import io.fairbuzz.loadtest.report.Report;
+import io.fairbuzz.loadtest.workload.Population;
+import io.fairbuzz.server.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a workload with all workers on this machine. */
+@Command(
+        name = "load",
+        description =
+                "Plays a workload, checks the history and writes report.json. Exits with 1 if a promise is broken.",
+        subcommands = {CreateRoomsCommand.class, WorkerCommand.class, MergeCommand.class})
+public final class LoadCommand implements Callable<Integer> {
+    private static final int DEFAULT_NODE_COUNT = 3;
+
+    @Mixin
+    private final WorkloadOptions options = new WorkloadOptions();
+
+    @Option(names = "--nodes", paramLabel = "N", description = "The size of the local cluster. Default: 3.")
+    private @Nullable Integer nodeCount;
+
+    @Option(names = "--base-port", paramLabel = "PORT", description = "The local cluster's first port. Default: any.")
+    private int basePort = LocalClusterOptions.ANY_FREE_PORTS;
+
+    @Option(
+            names = "--server-cpus",
+            paramLabel = "LIST",
+            description = "The CPUs of the nodes, such as 0-15. The workers use the others.")
+    private @Nullable String serverCpus;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (options.manifestFile != null && nodeCount != null) {
+            throw new IllegalArgumentException("--nodes and --cluster exclude each other");
+        }
+        OutputDirectory output = options.getOutput(options.readWorkload());
+        output.deleteResults();
+        return printReport(
+                options.manifestFile == null ? runOnLocalCluster(output) : runWorkload(output, options.manifestFile),
+                output);
+    }
+
+    /** Returns the exit code. */
+    static int printReport(Report report, OutputDirectory output) {
+        report.formatLines().forEach(System.out::println);
+        System.out.println("Wrote " + output.path().resolve("report.json"));
+        return report.hasPassed() ? 0 : 1;
+    }
+
+    /** Keeps the cluster's logs and data only if the run fails. */
+    private Report runOnLocalCluster(OutputDirectory output) throws IOException, InterruptedException {
+        int size = Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT);
+        int playerCount = Population.countPeakPlayers(output.workload());
+        long minSize = Math.max(1, Math.ceilDiv(playerCount, WorkerSizing.getOpenFileLimit() * 9 / 10));
+        if (size < minSize) {
+            throw new IllegalArgumentException("--nodes must be at least " + minSize + " for " + playerCount
+                    + " players with a limit of " + WorkerSizing.getOpenFileLimit() + " open files, but is " + size);
+        }
+        Path directory = Files.createTempDirectory(output.path(), "cluster-");
+        LocalClusterOptions clusterOptions =
+                LocalClusterOptions.of(directory, size).withBasePort(basePort);
+        System.out.println("Starting " + size + " nodes in " + directory);
+        Report report;
+        try (LocalCluster cluster =
+                LocalCluster.start(serverCpus == null ? clusterOptions : clusterOptions.withServerCpus(serverCpus))) {
+            report = runWorkload(output, cluster.getManifestFile());
+        }
+        if (report.hasPassed()) {
+            Directories.deleteRecursively(directory);
+        }
+        return report;
+    }
+
+    private Report runWorkload(OutputDirectory output, Path manifestFile) throws IOException, InterruptedException {
+        List<Integer> cpus = listWorkerCpus();
+        int cpuCount = cpus.isEmpty() ? Runtime.getRuntime().availableProcessors() / 2 : cpus.size();
+        Coordinator.WorkerCommandBuilder commandBuilder = (workerIndex, roomIds) -> options.buildWorkerCommand(
+                output.workload(),
+                cpus,
+                WorkerCommand.listArguments(
+                        manifestFile, workerIndex, roomIds, Math.clamp(cpuCount / output.workerCount(), 1, 8)));
+        boolean keepsCluster = options.manifestFile != null;
+        return new Coordinator(
+                        output,
+                        manifestFile,
+                        options.trustedCertificatesFile,
+                        keepsCluster,
+                        commandBuilder,
+                        System.out::println)
+                .runWorkload();
+    }
+
+    /** Returns the CPUs of this process that the nodes do not use. An empty list sets no affinity. */
+    private List<Integer> listWorkerCpus() throws IOException {
+        if (serverCpus == null) {
+            return List.of();
+        }
+        String prefix = "Cpus_allowed_list:";
+        List<Integer> nodeCpus = CpuList.parse(serverCpus);
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith(prefix))
+                .flatMap(line -> CpuList.parse(line.substring(prefix.length())).stream())
+                .filter(cpu -> !nodeCpus.contains(cpu))
+                .toList();
+    }
+}

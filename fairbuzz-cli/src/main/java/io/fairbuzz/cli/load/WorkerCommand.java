@@ -1,0 +1,114 @@
+package io.fairbuzz.cli.load;
+
+import io.fairbuzz.loadtest.check.Findings;
+import io.fairbuzz.loadtest.generator.WorkerOptions;
+import io.fairbuzz.loadtest.generator.WorkerRunner;
+import io.fairbuzz.loadtest.report.OutputDirectory;
+import io.fairbuzz.loadtest.workload.Population;
+import io.fairbuzz.loadtest.workload.Workload;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "worker",
+        description = "Plays one worker's share of a workload against --cluster, and checks its rooms.")
+final class WorkerCommand implements Callable<Integer> {
+    @Mixin
+    private final WorkloadOptions options = new WorkloadOptions();
+
+    @Option(names = "--index", required = true, paramLabel = "I", description = "This worker's index, from 0.")
+    private int workerIndex;
+
+    @Option(
+            names = "--start-time",
+            paramLabel = "SECONDS",
+            description = "The start of round 1 in Unix time, equal for all workers. Required.")
+    private @Nullable Long startEpochSeconds;
+
+    @Option(names = "--room-ids", split = ",", paramLabel = "ID", description = "The output of `load create-rooms`.")
+    private List<String> roomIds = new ArrayList<>();
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "The number of event loops. Default: one for each CPU.")
+    private int threadCount = Runtime.getRuntime().availableProcessors();
+
+    /** Set in the JVM that has the worker's options. Without a start time, its parent is a coordinator. */
+    @Option(names = "--child", hidden = true)
+    private boolean isChild;
+
+    static List<String> listArguments(Path manifestFile, int workerIndex, List<String> roomIds, int threadCount) {
+        return List.of(
+                "--cluster=" + manifestFile,
+                "--index=" + workerIndex,
+                "--room-ids=" + String.join(",", roomIds),
+                "--threads=" + threadCount);
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Workload workload = options.readWorkload();
+        OutputDirectory output = options.getOutput(workload);
+        roomIds.removeIf(String::isEmpty);
+        validateOptions(workload, output.workerCount());
+        if (!isChild) {
+            return runChildProcess(workload);
+        }
+        ProcessHandle.current()
+                .parent()
+                .ifPresent(parent ->
+                        parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
+        WorkerRunner runner = new WorkerRunner(
+                new WorkerOptions(
+                        workload, options.readCluster(), workerIndex, output.workerCount(), roomIds, threadCount),
+                output.path());
+        if (startEpochSeconds == null) {
+            runner.runCoordinated(
+                    new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)), System.out::println);
+            return 0;
+        }
+        Findings findings = runner.runStandalone(Instant.ofEpochSecond(startEpochSeconds), System.out::println);
+        findings.examples.forEach((kind, texts) -> System.out.println(kind + ": " + texts.getFirst()));
+        System.out.println("Worker " + workerIndex + (findings.hasFailure() ? " FAILED" : " PASSED"));
+        return findings.hasFailure() ? 1 : 0;
+    }
+
+    private void validateOptions(Workload workload, int workerCount) {
+        if (workerIndex < 0 || workerIndex >= workerCount) {
+            throw new IllegalArgumentException("--index " + workerIndex + " is outside 0 to " + (workerCount - 1));
+        }
+        if (threadCount < 1) {
+            throw new IllegalArgumentException("--threads must be at least 1, but is " + threadCount);
+        }
+        int sharedRoomCount = new Population(workload, workerCount).getSharedRoomCount();
+        if (roomIds.size() < sharedRoomCount) {
+            throw new IllegalArgumentException("the workers share " + sharedRoomCount
+                    + " rooms: pass the output of `load create-rooms` as --room-ids");
+        }
+    }
+
+    private int runChildProcess(Workload workload) throws IOException, InterruptedException {
+        if (!workload.faults().isEmpty()) {
+            throw new IllegalArgumentException("faults need the nodes and all workers on one machine: use `load`");
+        }
+        Path manifestFile = WorkloadOptions.requireOption(options.manifestFile, "--cluster");
+        List<String> arguments = new ArrayList<>(listArguments(manifestFile, workerIndex, roomIds, threadCount));
+        arguments.add("--start-time=" + WorkloadOptions.requireOption(startEpochSeconds, "--start-time"));
+        return new ProcessBuilder(options.buildWorkerCommand(workload, List.of(), arguments))
+                .inheritIO()
+                .start()
+                .waitFor();
+    }
+}

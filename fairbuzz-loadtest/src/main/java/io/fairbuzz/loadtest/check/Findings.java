@@ -1,0 +1,85 @@
+package io.fairbuzz.loadtest.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The counts that checking a history yields. The findings of disjoint histories add up. Not thread-safe. */
+public final class Findings {
+    private static final int MAX_EXAMPLES_PER_KIND = 10;
+
+    /** Counted for each link class. The report names them in lower case. */
+    public enum Counter {
+        ANSWERS,
+        PASSES,
+        /** Honest and within the question's limits. */
+        HONEST_ANSWERS,
+        ELIGIBLE_ANSWERS,
+        ELIGIBLE_REFUSED,
+        HONEST_REFUSED,
+        /** Flagged {@code unexplained_delay}. */
+        HONEST_FLAGGED,
+        /** Accepted answers of {@code under_report} and {@code inflate_rtt} players. */
+        UNDER_REPORT_ACCEPTED,
+        UNDER_REPORT_FLAGGED,
+        OVER_REPORT_ACCEPTED,
+        UNVERIFIED_ROUND_TRIP,
+        /** Connection attempts after each player's first. */
+        RECONNECTIONS
+    }
+
+    public Map<Violation, Long> violations = new TreeMap<>();
+    public long wrongWinnerCount;
+    public long rulingCount;
+
+    /** Replicas that did not return a ruling, for example because the node was down. */
+    public long unreadReplicaCount;
+
+    public Map<String, Map<Counter, Long>> linkCounts = new TreeMap<>();
+    public Map<String, Long> refusalCounts = new TreeMap<>();
+
+    /** Descriptions of the first few failures of each kind. */
+    public Map<String, List<String>> examples = new TreeMap<>();
+
+    public void addFindings(Findings other) {
+        other.violations.forEach((kind, count) -> violations.merge(kind, count, Long::sum));
+        wrongWinnerCount += other.wrongWinnerCount;
+        rulingCount += other.rulingCount;
+        unreadReplicaCount += other.unreadReplicaCount;
+        other.linkCounts.forEach((link, counts) -> counts.forEach((counter, count) -> addCount(link, counter, count)));
+        other.refusalCounts.forEach((reason, count) -> refusalCounts.merge(reason, count, Long::sum));
+        other.examples.forEach((kind, texts) -> texts.forEach(text -> addExample(kind, text)));
+    }
+
+    public long getCount(String link, Counter counter) {
+        return linkCounts.getOrDefault(link, Map.of()).getOrDefault(counter, 0L);
+    }
+
+    public long sumCounts(Counter counter) {
+        return linkCounts.keySet().stream()
+                .mapToLong(link -> getCount(link, counter))
+                .sum();
+    }
+
+    public boolean hasFailure() {
+        return !violations.isEmpty() || wrongWinnerCount > 0 || sumCounts(Counter.ELIGIBLE_REFUSED) > 0;
+    }
+
+    void addViolation(Violation kind, String description) {
+        violations.merge(kind, 1L, Long::sum);
+        addExample(kind.name().toLowerCase(Locale.ROOT), description);
+    }
+
+    void addCount(String link, Counter counter, long count) {
+        linkCounts.computeIfAbsent(link, _ -> new TreeMap<>()).merge(counter, count, Long::sum);
+    }
+
+    void addExample(String kind, String description) {
+        List<String> texts = examples.computeIfAbsent(kind, _ -> new ArrayList<>());
+        if (texts.size() < MAX_EXAMPLES_PER_KIND) {
+            texts.add(description);
+        }
+    }
+}

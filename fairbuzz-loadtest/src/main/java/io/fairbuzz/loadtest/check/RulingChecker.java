@@ -1,0 +1,75 @@
+package io.fairbuzz.loadtest.check;
+
+import io.fairbuzz.loadtest.workload.QuestionRules;
+import io.fairbuzz.protocol.host.RankingEntry;
+import io.fairbuzz.protocol.host.Ruling;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** Checks a ruling against its question alone: order, ranks, duplicates, winner and cutoff. */
+final class RulingChecker {
+    private RulingChecker() {}
+
+    static void checkRuling(Ruling ruling, QuestionRules rules, BiConsumer<Violation, String> violations) {
+        List<RankingEntry> ranking = ruling.ranking();
+        Comparator<RankingEntry> order = Comparator.comparingLong(RankingEntry::reactionUs)
+                .thenComparing(entry -> computeTieBreaker(ruling, entry), Arrays::compareUnsigned);
+        Set<String> playerIds = new HashSet<>();
+        for (int index = 0; index < ranking.size(); index++) {
+            RankingEntry entry = ranking.get(index);
+            if (!playerIds.add(entry.playerId())) {
+                violations.accept(Violation.COUNTED_TWICE, "second entry " + entry);
+            }
+            Boolean expectedCorrect = rules.correctChoices() == null ? null : rules.isQualifying(entry.choice());
+            if (entry.rank() != index + 1
+                    || !Objects.equals(entry.correct(), expectedCorrect)
+                    || (index > 0 && order.compare(ranking.get(index - 1), entry) > 0)) {
+                violations.accept(Violation.WRONG_ORDER, "index " + index + " holds " + entry);
+            }
+        }
+        List<RankingEntry> qualifying = ranking.stream()
+                .filter(entry -> rules.isQualifying(entry.choice()))
+                .toList();
+        String expectedWinner =
+                qualifying.isEmpty() ? null : qualifying.getFirst().playerId();
+        if (!Objects.equals(ruling.winner(), expectedWinner) || ruling.rankedCount() != ranking.size()) {
+            violations.accept(
+                    Violation.WRONG_ORDER,
+                    "winner=%s ranked_count=%d, expected %s and %d"
+                            .formatted(ruling.winner(), ruling.rankedCount(), expectedWinner, ranking.size()));
+        }
+        long expectedCutoffMicros = computeCutoffMicros(rules, qualifying);
+        if (ruling.cutoffUs() != expectedCutoffMicros) {
+            violations.accept(
+                    Violation.WRONG_CUTOFF, "cutoff_us=" + ruling.cutoffUs() + ", expected " + expectedCutoffMicros);
+        } else if (!ranking.isEmpty() && ranking.getLast().reactionUs() > ruling.cutoffUs()) {
+            violations.accept(Violation.WRONG_CUTOFF, ranking.getLast() + " is past cutoff_us=" + ruling.cutoffUs());
+        }
+    }
+
+    private static long computeCutoffMicros(QuestionRules rules, List<RankingEntry> qualifying) {
+        QuestionRules.CloseAfter closeAfter = rules.closeAfter();
+        if (closeAfter == null || qualifying.size() < closeAfter.answerCount()) {
+            return rules.windowMicros();
+        }
+        long reactionMicros = qualifying.get(closeAfter.answerCount() - 1).reactionUs();
+        return Math.min(rules.windowMicros(), reactionMicros + closeAfter.trailingMicros());
+    }
+
+    private static byte[] computeTieBreaker(Ruling ruling, RankingEntry entry) {
+        String text = ruling.roomId() + ":" + ruling.question() + ":" + entry.playerId();
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.fairbuzz.loadtest.check;
+
+/** The kinds of broken promise. The report names them in lower case. */
+public enum Violation {
+    /** Two deliveries or reads of one ruling differ. */
+    CHANGED_RULING,
+    /** A ruling that somebody had seen was later absent, or a confirmed question never got one. */
+    LOST_RULING,
+    /** The order, the ranks, the winner or the correctness of a choice contradict the rules. */
+    WRONG_ORDER,
+    /** The cutoff does not follow from the ranking, or a player was told a lower one. */
+    WRONG_CUTOFF,
+    /** An answer got no reply. */
+    SILENT_DROP,
+    ADDED_AFTER_REFUSAL,
+    RECEIPT_NOT_HONORED,
+    COUNTED_TWICE,
+    IMPOSSIBLE_TIME_ACCEPTED,
+    /** An answer was accepted that is outside the question's limits, or that the player did not send. */
+    INVALID_ANSWER_ACCEPTED,
+    /** Copies of one answer got different replies. */
+    INCONSISTENT_REPLY,
+    /** A question did not open, or a welcome, a prompt or a ruling did not reach a player. */
+    MISSING_DELIVERY,
+    /** A correct client got an error frame, lost its session, or was treated as not seated. */
+    PROTOCOL_ERROR
+}

@@ -1,0 +1,112 @@
+package io.fairbuzz.loadtest.generator;
+
+import io.fairbuzz.client.player.EventLoopScheduler;
+import io.fairbuzz.client.player.Scheduler;
+import io.fairbuzz.client.player.WebSocketConnector;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLException;
+
+/**
+ * One event loop and the players that it owns. Within a timer the time is that timer's due time, so a late timer does
+ * not postpone its successors, and the lag of a write is the whole lag since the read that caused it.
+ */
+final class PlayerLoop implements Scheduler {
+    /** The number of initial joins in progress at once. */
+    private static final int JOIN_WINDOW = 128;
+
+    private static final long UNKNOWN_START_DELAY_MICROS = 86_400_000_000L;
+
+    private final EventLoop eventLoop;
+    private final EventLoopScheduler timers;
+    private final WebSocketConnector connector;
+    private final List<SimulatedPlayer> players = new ArrayList<>();
+    private final Queue<SimulatedPlayer> pendingJoins = new ArrayDeque<>();
+    private long startAt = RunClock.getTimeMicros() + UNKNOWN_START_DELAY_MICROS;
+
+    PlayerLoop(EventLoop eventLoop, WorkerOptions options) throws SSLException {
+        this.eventLoop = eventLoop;
+        this.timers = new EventLoopScheduler(eventLoop, RunClock::getTimeMicros);
+        this.connector = new WebSocketConnector(eventLoop);
+        connector.setDecoder(new RulingCache());
+        Path certificatesFile = options.cluster().getTrustedCertificatesFile();
+        if (certificatesFile != null) {
+            connector.setSslContext(SslContextBuilder.forClient()
+                    .trustManager(certificatesFile.toFile())
+                    .build());
+        }
+        // One source address has about 28,000 ports for each node, and connect() slows down beyond half of them.
+        if (Epoll.isAvailable() && options.cluster().isOnLoopback()) {
+            connector
+                    .getBootstrap()
+                    .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
+                    .localAddress(new InetSocketAddress("127.0.200." + (1 + options.workerIndex() % 254), 0));
+        }
+    }
+
+    @Override
+    public long getTimeMicros() {
+        return timers.getRunningDueMicros(RunClock.getTimeMicros());
+    }
+
+    @Override
+    public void scheduleAt(long dueMicros, Runnable task) {
+        timers.scheduleAt(dueMicros, task);
+    }
+
+    WebSocketConnector getConnector() {
+        return connector;
+    }
+
+    /** Returns the start of round 1, which is far in the future until {@link #scheduleRounds} is called. */
+    long getStartAt() {
+        return startAt;
+    }
+
+    void joinNextPlayer() {
+        SimulatedPlayer player = pendingJoins.poll();
+        if (player != null) {
+            player.joinRoom();
+        }
+    }
+
+    // The methods below may be called from any thread.
+
+    void addPlayer(SimulatedPlayer player) {
+        eventLoop.execute(() -> players.add(player));
+    }
+
+    void joinInitialPlayers() {
+        eventLoop.execute(() -> {
+            players.stream().filter(player -> player.getRecord().initial).forEach(pendingJoins::add);
+            for (int index = 0; index < JOIN_WINDOW; index++) {
+                joinNextPlayer();
+            }
+        });
+    }
+
+    void scheduleRounds(long firstRoundAt) {
+        eventLoop.execute(() -> startAt = firstRoundAt);
+        visitPlayers(SimulatedPlayer::scheduleEvents);
+    }
+
+    CompletableFuture<Void> visitPlayers(Consumer<SimulatedPlayer> action) {
+        return CompletableFuture.runAsync(() -> players.forEach(action), eventLoop);
+    }
+
+    boolean matchAllPlayers(Predicate<SimulatedPlayer> condition) {
+        return CompletableFuture.supplyAsync(() -> players.stream().allMatch(condition), eventLoop)
+                .join();
+    }
+}

@@ -1,0 +1,153 @@
+package io.fairbuzz.loadtest.generator;
+
+import io.fairbuzz.client.player.Scheduler;
+import io.fairbuzz.loadtest.check.InjectedDelay;
+import io.fairbuzz.loadtest.history.PlayerRecord;
+import io.fairbuzz.loadtest.history.PlayerRecord.Interruption;
+import io.fairbuzz.loadtest.history.RoundRecord;
+import io.fairbuzz.loadtest.link.DelayedConnection;
+import io.fairbuzz.loadtest.link.LinkObserver;
+import io.fairbuzz.loadtest.workload.Draws.Honesty;
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.function.IntConsumer;
+
+/** Records the frames of one player at the socket, before the injected downlink delay and after the uplink delay. */
+final class PlayerRecorder implements LinkObserver {
+    private static final long INFLATE_RTT_MICROS = 700_000;
+
+    private final PlayerRecord player;
+    private final Scheduler loop;
+    private final IntConsumer rulingListener;
+
+    /** The start of the injected reconnection in progress, or 0. */
+    private long injectedDisconnectAt;
+
+    /** The first connection attempt since the last welcome, or 0. */
+    private long connectStartedAt;
+
+    /** {@code rulingListener} gets the round of each ruling when its first copy is read. */
+    PlayerRecorder(PlayerRecord player, Scheduler loop, IntConsumer rulingListener) {
+        this.player = player;
+        this.loop = loop;
+        this.rulingListener = rulingListener;
+    }
+
+    void recordInjectedDisconnect() {
+        if (injectedDisconnectAt == 0) {
+            injectedDisconnectAt = loop.getTimeMicros();
+        } else {
+            // The abandoned attempt is injected delay too.
+            long nowMicros = loop.getTimeMicros();
+            player.interruptions.add(
+                    new Interruption(injectedDisconnectAt, nowMicros, nowMicros - injectedDisconnectAt));
+            injectedDisconnectAt = nowMicros;
+        }
+    }
+
+    void recordConnectionAttempt() {
+        player.connectionCount++;
+        if (connectStartedAt == 0) {
+            connectStartedAt = loop.getTimeMicros();
+        }
+    }
+
+    @Override
+    public long getHoldMicros(ClientMessage message) {
+        return player.honesty == Honesty.INFLATE_RTT && !(message instanceof ClientMessage.Answer)
+                ? INFLATE_RTT_MICROS
+                : 0;
+    }
+
+    @Override
+    public void onRead(DelayedConnection connection, ServerMessage message, long delayMicros) {
+        long readAt = RunClock.getTimeMicros();
+        recordStall(readAt, delayMicros);
+        switch (message) {
+            case ServerMessage.Welcome _ ->
+                recordWelcome(readAt, readAt + delayMicros, connection.getJoinDelayMicros());
+            case ServerMessage.Prompt prompt -> {
+                RoundRecord record = player.getOrCreateRound(prompt.question());
+                if (record.promptReadAt == 0) {
+                    record.promptReadAt = readAt;
+                    record.promptDelayUs = delayMicros;
+                }
+            }
+            case ServerMessage.Cutoff cutoff -> {
+                RoundRecord record = player.getOrCreateRound(cutoff.question());
+                if (record.lowestCutoffUs == null || cutoff.cutoffMicros() < record.lowestCutoffUs) {
+                    record.lowestCutoffUs = cutoff.cutoffMicros();
+                }
+            }
+            case ServerMessage.Receipt receipt -> {
+                RoundRecord record = player.getOrCreateRound(receipt.question());
+                record.recordReply(RoundRecord.RECEIPT, readAt);
+                record.replyInconsistent |= !record.answered || receipt.reactionMicros() != record.reportedUs;
+            }
+            case ServerMessage.Refusal refusal ->
+                player.getOrCreateRound(refusal.question()).recordReply(refusal.reason(), readAt);
+            case ServerMessage.Ruling ruling -> {
+                RoundRecord record = player.getOrCreateRound(ruling.question());
+                if (record.rulingReadAt == 0) {
+                    rulingListener.accept(ruling.question());
+                }
+                record.recordRuling(ruling, readAt, delayMicros);
+            }
+            case ServerMessage.FrameError error -> player.protocolErrors.add(error.toString());
+            case ServerMessage.Ping _, ServerMessage.Unknown _ -> {}
+        }
+    }
+
+    @Override
+    public void onWrite(ClientMessage message, long delayMicros) {
+        long dueAt = loop.getTimeMicros();
+        recordStall(dueAt - delayMicros, delayMicros);
+        switch (message) {
+            case ClientMessage.Displayed displayed ->
+                player.getOrCreateRound(displayed.question()).displayedLagUs = RunClock.getTimeMicros() - dueAt;
+            case ClientMessage.Answer answer -> recordSubmission(answer.question(), dueAt, delayMicros);
+            case ClientMessage.Pass pass -> recordSubmission(pass.question(), dueAt, delayMicros + getHoldMicros(pass));
+            case ClientMessage.Join _, ClientMessage.Pong _ -> {}
+        }
+    }
+
+    @Override
+    public void onWriteClose(int closeCode) {
+        if (closeCode == CloseCodes.NORMAL) {
+            player.leaveWrittenAt = RunClock.getTimeMicros();
+        }
+    }
+
+    private void recordSubmission(int round, long dueAt, long delayMicros) {
+        RoundRecord record = player.getOrCreateRound(round);
+        if (record.writtenAt == 0) {
+            record.writtenAt = RunClock.getTimeMicros();
+            record.writeLagUs = record.writtenAt - dueAt;
+            record.uplinkDelayUs = delayMicros;
+        }
+    }
+
+    private void recordWelcome(long readAt, long deliveredAt, long injectedMicros) {
+        if (player.welcomeReadAt == 0) {
+            player.welcomeReadAt = readAt;
+            long holdMicros = player.honesty == Honesty.INFLATE_RTT ? INFLATE_RTT_MICROS : 0;
+            player.joinLagUs = deliveredAt - player.joinStartedAt - injectedMicros - holdMicros;
+        } else if (injectedDisconnectAt != 0) {
+            player.interruptions.add(new Interruption(injectedDisconnectAt, deliveredAt, injectedMicros));
+        } else if (connectStartedAt != 0) {
+            // A reconnection that the generator did not cause is time lost to the server, unless the link is out.
+            boolean isOutage = injectedMicros > InjectedDelay.MAX_LINK_DELAY_MICROS;
+            player.interruptions.add(new Interruption(connectStartedAt, deliveredAt, isOutage ? injectedMicros : 0));
+        }
+        injectedDisconnectAt = 0;
+        connectStartedAt = 0;
+    }
+
+    /** A one-way delay is an outage if a round trip at that speed exceeds {@code max_link_delay}. */
+    private void recordStall(long sentAt, long delayMicros) {
+        if (2 * delayMicros > InjectedDelay.MAX_LINK_DELAY_MICROS) {
+            player.interruptions.add(new Interruption(sentAt, sentAt + delayMicros, 2 * delayMicros));
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.fairbuzz.loadtest.generator;
+
+import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.client.host.HostResponse;
+import io.fairbuzz.loadtest.history.QuestionRecord;
+import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.workload.Draws;
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.HostLimits;
+import io.fairbuzz.protocol.host.PlayerGrant;
+import io.fairbuzz.protocol.host.RoomState;
+import io.fairbuzz.protocol.host.TokenResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** The host API of one room, as one worker uses it. A request goes first to the node that was primary at the start. */
+final class RoomHost {
+    private static final long CONFLICT_RETRY_MILLIS = 50;
+
+    private final HostClient client;
+    private final TargetCluster cluster;
+    private final ScheduledExecutorService timers;
+    private final ObjIntConsumer<RoomHost> firstRulingListener;
+    private final RoomHistory history = new RoomHistory();
+    private final AtomicInteger lastRuledRound = new AtomicInteger();
+    private int primaryIndex;
+
+    /** Completes when the latest question that was due has opened or failed. Confined to {@link #timers}. */
+    private CompletableFuture<?> previousQuestion = CompletableFuture.completedFuture(null);
+
+    /** Blocks until the room's state is read. {@code timers} must have one thread. */
+    RoomHost(
+            int roomIndex,
+            String roomId,
+            HostClient client,
+            TargetCluster cluster,
+            ScheduledExecutorService timers,
+            ObjIntConsumer<RoomHost> firstRulingListener) {
+        this.client = client;
+        this.cluster = cluster;
+        this.timers = timers;
+        this.firstRulingListener = firstRulingListener;
+        history.roomIndex = roomIndex;
+        history.roomId = roomId;
+        primaryIndex = cluster.getCreatorIndex(roomIndex);
+        RoomState state = readState().join();
+        history.primary = state.primary();
+        history.replicas = state.replicas();
+        if (cluster.findNodeIndex(state.primary()) >= 0) {
+            primaryIndex = cluster.findNodeIndex(state.primary());
+        }
+    }
+
+    RoomHistory getHistory() {
+        return history;
+    }
+
+    String getPath() {
+        return "/v1/rooms/" + history.roomId;
+    }
+
+    CompletableFuture<RoomState> readState() {
+        return sendRequest("GET", "", null).thenApply(response -> response.decodeBody(RoomState.class));
+    }
+
+    CompletableFuture<HostResponse> sendRequest(String method, String subpath, byte @Nullable [] body) {
+        return client.sendWithRetry(primaryIndex, method, getPath() + subpath, body);
+    }
+
+    /** Blocks, and returns the grants in the order of {@code playerIds}. */
+    List<PlayerGrant> createGrants(List<String> playerIds) {
+        List<PlayerGrant> grants = playerIds.stream()
+                .gather(Gatherers.windowFixed(HostLimits.MAX_TOKEN_COUNT))
+                .flatMap(batch -> sendRequest("POST", "/tokens", HostJson.encode(Map.of("player_ids", batch)))
+                        .thenApply(response -> response.decodeBody(TokenResponse.class).tokens().stream())
+                        .join())
+                .toList();
+        grants.stream()
+                .map(grant -> grant.endpoints().getFirst())
+                .distinct()
+                .forEach(endpoint -> history.gateways.add(cluster.describeEndpoint(endpoint)));
+        return grants;
+    }
+
+    /** Opens each question at its scheduled time, or as soon after it as the previous question has a ruling. */
+    void scheduleQuestions(Draws draws, List<byte[]> bodies, long startAt) {
+        for (byte[] body : bodies) {
+            QuestionRecord question = new QuestionRecord();
+            history.questions.add(question);
+            question.round = history.questions.size();
+            question.scheduledAt = startAt + draws.drawQuestionMicros(history.roomIndex, question.round);
+            Runnable task = () -> {
+                question.sendLagUs = RunClock.getTimeMicros() - question.scheduledAt;
+                previousQuestion = previousQuestion.thenCompose(_ -> {
+                    CompletableFuture<Boolean> opened = new CompletableFuture<>();
+                    openQuestion(question, body, opened);
+                    return opened;
+                });
+            };
+            timers.schedule(task, question.scheduledAt - RunClock.getTimeMicros(), TimeUnit.MICROSECONDS);
+        }
+    }
+
+    boolean hasOpenedAllQuestions() {
+        return history.questions.isEmpty() || history.questions.getLast().openedAt != 0;
+    }
+
+    /** Called on any player's event loop. */
+    void handleRulingRead(int round) {
+        if (round > lastRuledRound.get() && lastRuledRound.getAndAccumulate(round, Math::max) < round) {
+            firstRulingListener.accept(this, round);
+        }
+    }
+
+    private void openQuestion(QuestionRecord question, byte[] body, CompletableFuture<Boolean> opened) {
+        if (question.sentAt == 0) {
+            question.sentAt = RunClock.getTimeMicros();
+        }
+        sendRequest("PUT", "/questions/" + question.round, body).whenComplete((response, failure) -> {
+            if (failure == null && response.status() / 100 == 2) {
+                question.openedAt = RunClock.getTimeMicros();
+                question.failure = null;
+                opened.complete(true);
+                return;
+            }
+            question.failure =
+                    failure != null ? failure.toString() : new String(response.body(), StandardCharsets.UTF_8);
+            if (failure != null || response.status() == 409 || response.isRetryable()) {
+                timers.schedule(
+                        () -> openQuestion(question, body, opened), CONFLICT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+            } else {
+                opened.complete(false);
+            }
+        });
+    }
+}

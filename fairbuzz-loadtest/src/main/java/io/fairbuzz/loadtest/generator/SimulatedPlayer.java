@@ -1,0 +1,260 @@
+package io.fairbuzz.loadtest.generator;
+
+import io.fairbuzz.client.player.Connection;
+import io.fairbuzz.client.player.PlayerListener;
+import io.fairbuzz.client.player.PlayerSession;
+import io.fairbuzz.client.player.Scheduler;
+import io.fairbuzz.loadtest.history.PlayerRecord;
+import io.fairbuzz.loadtest.history.RoundRecord;
+import io.fairbuzz.loadtest.link.DelayedConnection;
+import io.fairbuzz.loadtest.link.DelayedConnector;
+import io.fairbuzz.loadtest.link.PlayerLink;
+import io.fairbuzz.loadtest.workload.Draws;
+import io.fairbuzz.loadtest.workload.PlayerPlan;
+import io.fairbuzz.loadtest.workload.Workload;
+import io.fairbuzz.protocol.host.PlayerGrant;
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The behavior of one player. Only its {@link PlayerLoop} calls it, except where a method says otherwise. */
+final class SimulatedPlayer implements PlayerListener {
+    static final long LAST_DUPLICATE_MICROS = 1_500_000;
+    private static final long FIRST_DUPLICATE_MICROS = 50_000;
+    private static final long OVER_REPORT_MICROS = 150_000;
+
+    private final PlayerPlan plan;
+    private final Draws draws;
+    private final Draws.Traits traits;
+    private final PlayerLoop loop;
+    private final Progress progress;
+    private final PlayerRecord record = new PlayerRecord();
+    private final PlayerRecorder recorder;
+    private final PlayerLink link;
+    private final DelayedConnector connector;
+    private final Scheduler ownClock;
+    private final PlayerSession session;
+    private final List<DelayedConnection> connections = new ArrayList<>(1);
+    private volatile @Nullable String endpoint;
+    private boolean welcomed;
+    private boolean joinCancelled;
+
+    SimulatedPlayer(
+            PlayerPlan plan, PlayerGrant grant, Draws draws, PlayerLoop loop, RoomHost room, Progress progress) {
+        this.plan = plan;
+        this.draws = draws;
+        this.traits = draws.drawTraits(plan.key());
+        this.loop = loop;
+        this.progress = progress;
+        this.link = new PlayerLink(draws, plan.key());
+        this.recorder = new PlayerRecorder(record, loop, round -> {
+            room.handleRulingRead(round);
+            progress.rulingCount().increment();
+        });
+        this.connector = new DelayedConnector(
+                loop.getConnector(), loop, time -> link.drawOneWayMicros(time - loop.getStartAt()), recorder);
+        this.ownClock = new DriftingClock(loop, RunClock.getTimeMicros(), traits.clockRate());
+        SplittableRandom random = draws.createRandom(Draws.Purpose.SESSION, plan.key(), 0);
+        ClientMessage.Join join =
+                new ClientMessage.Join(grant.token(), HexFormat.of().toHexDigits(random.nextLong()));
+        this.session = new PlayerSession(join, grant.endpoints(), this::openConnection, ownClock, random, this);
+        record.playerId = plan.playerId();
+        record.playerKey = plan.key();
+        record.link = link.getLinkClass().name();
+        record.honesty = traits.honesty();
+        record.initial = plan.joinMicros() == PlayerPlan.INITIAL;
+    }
+
+    PlayerRecord getRecord() {
+        return record;
+    }
+
+    /** Returns the endpoint in use, for players of room 0. Any thread may call it. */
+    @Nullable
+    String getEndpoint() {
+        return endpoint;
+    }
+
+    void joinRoom() {
+        if (!joinCancelled && record.leftAt == 0) {
+            record.joinStartedAt = loop.getTimeMicros();
+            session.start();
+        }
+    }
+
+    /** Cancels a join by churn that has not started. */
+    void cancelJoin() {
+        joinCancelled = plan.generation() > 0 && record.joinStartedAt == 0;
+    }
+
+    /** Schedules the events whose times count from the start of round 1. */
+    void scheduleEvents() {
+        long startAt = loop.getStartAt();
+        if (!record.initial) {
+            loop.scheduleAt(startAt + plan.joinMicros(), this::joinRoom);
+        }
+        if (plan.leaveMicros() != PlayerPlan.NEVER) {
+            scheduleIfActive(startAt + plan.leaveMicros(), () -> {
+                record.leftAt = loop.getTimeMicros();
+                session.leaveRoom();
+            });
+        }
+        if (traits.stopReadingRound() != 0) {
+            // A player who joins after the drawn round stops at the start of the next one.
+            for (int round = traits.stopReadingRound();
+                    round <= draws.workload().roundCount();
+                    round++) {
+                scheduleIfActive(startAt + draws.workload().getRoundStartMicros(round), this::goSilent);
+            }
+        }
+        for (Workload.LinkEvent event : link.getEvents()) {
+            if (event.disconnect()) {
+                scheduleIfActive(startAt + event.startMicros(), () -> {
+                    connections.forEach(DelayedConnection::goSilent);
+                    injectReconnection();
+                });
+            }
+        }
+    }
+
+    boolean hasJoinedIfInitial() {
+        return welcomed || !record.initial;
+    }
+
+    /** Returns whether the player expects no further welcome, reply or ruling. */
+    boolean isSettled() {
+        if (!isActive()) {
+            return true;
+        }
+        int lastRound = draws.workload().roundCount();
+        RoundRecord last = record.findRound(lastRound);
+        boolean expectsRuling =
+                record.wasWelcomedBefore(loop.getStartAt() + draws.drawQuestionMicros(plan.roomIndex(), lastRound))
+                        || (last != null && last.hasReceipt());
+        return welcomed
+                && (!expectsRuling || (last != null && last.rulingDeliveredAt != 0))
+                && record.rounds.stream().noneMatch(round -> round.answered && round.reply == null);
+    }
+
+    /** Ends the run for this player: gives up the seat without delay, and records nothing more. */
+    void closeSockets() {
+        joinCancelled = true;
+        session.halt();
+        connections.forEach(connection -> connection.closeSocket(CloseCodes.NORMAL));
+    }
+
+    @Override
+    public void onWelcome(PlayerSession source, ServerMessage.Welcome welcome) {
+        publishEndpoint();
+        if (!welcomed) {
+            welcomed = true;
+            progress.joinCount().increment();
+            loop.joinNextPlayer();
+        }
+    }
+
+    @Override
+    public void onPrompt(PlayerSession source, ServerMessage.Prompt prompt) {
+        Draws.RoundDraw draw = draws.drawRound(plan.key(), prompt.question());
+        RoundRecord round = record.getOrCreateRound(prompt.question());
+        round.displayedAt = loop.getTimeMicros();
+        round.elapsedUs = prompt.elapsedMicros();
+        round.promptIneligible = !prompt.eligible();
+        round.trueReactionUs = draw.reactionMicros() + prompt.elapsedMicros();
+        if (draw.vanish()) {
+            goSilent();
+        } else if (!draw.noAnswer() && round.trueReactionUs <= prompt.answerWindowMillis() * 1000L) {
+            // The answer is sent even if the ruling comes first, so that an early close shows as a refusal.
+            ownClock.scheduleAfter(draw.reactionMicros(), () -> submitAnswer(round, draw));
+        }
+    }
+
+    @Override
+    public void onPass(int question) {
+        record.getOrCreateRound(question).inputAt = loop.getTimeMicros();
+    }
+
+    @Override
+    public void onRuling(ServerMessage.Ruling ruling) {
+        record.getOrCreateRound(ruling.question()).rulingDeliveredAt = loop.getTimeMicros();
+        publishEndpoint();
+    }
+
+    @Override
+    public void onSessionEnd(int closeCode) {
+        record.protocolErrors.add("close code " + closeCode);
+        record.leftAt = loop.getTimeMicros();
+    }
+
+    private void submitAnswer(RoundRecord round, Draws.RoundDraw draw) {
+        long reportedMicros = draws.workload().reaction().quantizeMicros(distortReaction(round.trueReactionUs));
+        if (!session.submitAnswer(round.round, reportedMicros, draw.choice())) {
+            return;
+        }
+        round.answered = true;
+        round.inputAt = loop.getTimeMicros();
+        round.reportedUs = reportedMicros;
+        round.choice = draw.choice();
+        progress.answerCount().increment();
+        if (draw.duplicate()) {
+            ownClock.scheduleAfter(FIRST_DUPLICATE_MICROS, () -> session.resendSubmission(round.round));
+            ownClock.scheduleAfter(LAST_DUPLICATE_MICROS, () -> session.resendSubmission(round.round));
+        }
+        if (draw.reconnect()) {
+            injectReconnection();
+        }
+    }
+
+    private long distortReaction(long reactionMicros) {
+        return switch (traits.honesty()) {
+            case HONEST -> reactionMicros;
+            case UNDER_REPORT, INFLATE_RTT -> reactionMicros / 2;
+            case OVER_REPORT ->
+                reactionMicros
+                        + link.getRttMicros(loop.getTimeMicros() - loop.getStartAt())
+                        + link.getLinkClass().jitterMicros()
+                        + OVER_REPORT_MICROS;
+        };
+    }
+
+    private Connection openConnection(String url, Connection.Listener listener) {
+        recorder.recordConnectionAttempt();
+        connections.removeIf(DelayedConnection::isClosed);
+        connections.add(connector.openConnection(url, listener));
+        return connections.getLast();
+    }
+
+    private void injectReconnection() {
+        recorder.recordInjectedDisconnect();
+        session.reconnect();
+    }
+
+    private void goSilent() {
+        record.leftAt = loop.getTimeMicros();
+        session.halt();
+        connections.forEach(DelayedConnection::goSilent);
+    }
+
+    private boolean isActive() {
+        return record.joinStartedAt != 0 && record.leftAt == 0 && !joinCancelled;
+    }
+
+    private void scheduleIfActive(long dueAt, Runnable task) {
+        loop.scheduleAt(dueAt, () -> {
+            if (isActive()) {
+                task.run();
+            }
+        });
+    }
+
+    private void publishEndpoint() {
+        if (plan.roomIndex() == 0) {
+            endpoint = session.getCurrentEndpoint();
+        }
+    }
+}

@@ -1,0 +1,245 @@
+package io.fairbuzz.loadtest.generator;
+
+import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.workload.Draws;
+import io.fairbuzz.loadtest.workload.PlayerPlan;
+import io.fairbuzz.loadtest.workload.Population;
+import io.fairbuzz.loadtest.workload.Workload;
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.PlayerGrant;
+import io.netty.channel.DefaultSelectStrategyFactory;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/** Plays one worker's rooms and players. One thread calls the phases in the order of their declaration. */
+final class Worker implements AutoCloseable {
+    /** Bounds the time for which reads delay a due timer. */
+    private static final int MAX_EVENTS_PER_POLL = 128;
+
+    /** Consecutive players share a loop, so that a room's frames wake few threads. */
+    private static final int PLAYERS_PER_BLOCK = 64;
+
+    private static final int MAX_CONCURRENT_ROOM_REQUESTS = 8;
+    private static final int PROBED_ROOM_INTERVAL = 64;
+    private static final long POLL_INTERVAL_MILLIS = 250;
+    private static final long SETTLE_TIMEOUT_MICROS = 60_000_000;
+
+    private final WorkerOptions options;
+    private final Workload workload;
+    private final Draws draws;
+    private final Population population;
+    private final IntConsumer firstRulingListener;
+    private final Progress progress = new Progress();
+    private final EventLoopGroup eventLoops;
+    private final List<PlayerLoop> loops = new ArrayList<>();
+    private final ScheduledExecutorService hostTimers =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("host-timer", true));
+    private final HostClient client;
+    private final RulingReader rulingReader;
+    private final List<RoomHost> rooms = new ArrayList<>();
+    private volatile List<SimulatedPlayer> largestRoomPlayers = List.of();
+
+    /** {@code firstRulingListener} gets each round when a player of room 0 first reads its ruling. */
+    Worker(WorkerOptions options, IntConsumer firstRulingListener) throws IOException {
+        this.options = options;
+        this.workload = options.workload();
+        this.draws = new Draws(workload);
+        this.population = new Population(workload, options.workerCount());
+        this.firstRulingListener = firstRulingListener;
+        this.client = options.cluster().createClient();
+        this.rulingReader = new RulingReader(client, options.cluster());
+        this.eventLoops = new MultiThreadIoEventLoopGroup(
+                options.threadCount(),
+                new DefaultThreadFactory("players", true),
+                Epoll.isAvailable()
+                        ? EpollIoHandler.newFactory(MAX_EVENTS_PER_POLL, DefaultSelectStrategyFactory.INSTANCE)
+                        : NioIoHandler.newFactory());
+        for (int index = 0; index < options.threadCount(); index++) {
+            loops.add(new PlayerLoop(eventLoops.next(), options));
+        }
+    }
+
+    /** Creates the rooms, and the tokens of every player who will join during the run. */
+    void createPlayers() {
+        record PreparedRoom(RoomHost host, List<PlayerPlan> plans, List<PlayerGrant> grants) {}
+        Map<Integer, List<PlayerPlan>> plansByRoom = population.listPlayers(options.workerIndex()).stream()
+                .collect(Collectors.groupingBy(PlayerPlan::roomIndex));
+        List<PreparedRoom> preparedRooms = mapConcurrently(population.listRooms(options.workerIndex()), roomIndex -> {
+            String roomId = roomIndex < options.roomIds().size()
+                    ? options.roomIds().get(roomIndex)
+                    : options.cluster().createRoom(client, roomIndex);
+            RoomHost host =
+                    new RoomHost(roomIndex, roomId, client, options.cluster(), hostTimers, this::handleFirstRuling);
+            List<PlayerPlan> plans = plansByRoom.getOrDefault(roomIndex, List.of());
+            return new PreparedRoom(
+                    host,
+                    plans,
+                    host.createGrants(plans.stream().map(PlayerPlan::playerId).toList()));
+        });
+        int playerCount = 0;
+        for (PreparedRoom room : preparedRooms) {
+            rooms.add(room.host());
+            List<SimulatedPlayer> players = new ArrayList<>();
+            for (int index = 0; index < room.plans().size(); index++) {
+                PlayerLoop loop = loops.get(playerCount++ / PLAYERS_PER_BLOCK % loops.size());
+                SimulatedPlayer player = new SimulatedPlayer(
+                        room.plans().get(index), room.grants().get(index), draws, loop, room.host(), progress);
+                players.add(player);
+                room.host().getHistory().players.add(player.getRecord());
+                loop.addPlayer(player);
+            }
+            if (room.host().getHistory().roomIndex == 0) {
+                largestRoomPlayers = players;
+            }
+        }
+    }
+
+    /** Returns whether every initial player was welcomed by {@code deadlineAt}. The others keep trying. */
+    boolean joinPlayers(long deadlineAt) throws InterruptedException {
+        loops.forEach(PlayerLoop::joinInitialPlayers);
+        return waitUntil(() -> matchAllPlayers(SimulatedPlayer::hasJoinedIfInitial), deadlineAt);
+    }
+
+    /** Returns when the players have received everything that they expect, or 60 s after they should have. */
+    void playRounds(long startAt) throws InterruptedException {
+        List<byte[]> bodies = new ArrayList<>();
+        for (int round = 1; round <= workload.roundCount(); round++) {
+            bodies.add(HostJson.encode(workload.question().buildBody(round)));
+        }
+        listHostedRooms().forEach(room -> room.scheduleQuestions(draws, bodies, startAt));
+        loops.forEach(loop -> loop.scheduleRounds(startAt));
+        // Round 1 must find the host's connections open, as later rounds do.
+        sleepUntil(startAt - 1_500_000);
+        listHostedRooms().stream()
+                .collect(Collectors.toMap(room -> room.getHistory().primary, room -> room, (first, _) -> first))
+                .values()
+                .forEach(RoomHost::readState);
+        long lastWindowEndMicros = workload.getRoundStartMicros(workload.roundCount())
+                + workload.promptSpreadMicros()
+                + workload.question().windowMicros();
+        long endAt = startAt
+                + workload.joinEvents().stream()
+                        .mapToLong(event -> event.startMicros() + event.durationMicros())
+                        .reduce(lastWindowEndMicros, Math::max);
+        sleepUntil(endAt + POLL_INTERVAL_MILLIS * 1000);
+        visitPlayers(SimulatedPlayer::cancelJoin);
+        waitUntil(
+                () -> rooms.stream().allMatch(RoomHost::hasOpenedAllQuestions)
+                        && matchAllPlayers(SimulatedPlayer::isSettled),
+                endAt + SETTLE_TIMEOUT_MICROS);
+    }
+
+    /** Reads the stored rulings, disconnects the players, and returns the history by ascending room index. */
+    List<RoomHistory> collectHistory() throws InterruptedException {
+        // Leaves time for the last duplicates, and keeps the reads out of other workers' last round.
+        TimeUnit.MICROSECONDS.sleep(SimulatedPlayer.LAST_DUPLICATE_MICROS);
+        mapConcurrently(listHostedRooms(), room -> {
+            rulingReader.readRulings(room);
+            return room;
+        });
+        stopPlayers();
+        List<RoomHistory> histories = rooms.stream().map(RoomHost::getHistory).toList();
+        histories.forEach(room -> room.players.removeIf(player -> player.joinStartedAt == 0 && !player.initial));
+        return histories;
+    }
+
+    /** Any thread may call it. */
+    Progress.Totals getProgress() {
+        return progress.getTotals();
+    }
+
+    /** Returns the endpoint that most of this worker's players of room 0 use. Any thread may call it. */
+    Optional<String> findLargestRoomGateway() {
+        return largestRoomPlayers.stream()
+                .map(SimulatedPlayer::getEndpoint)
+                .filter(Objects::nonNull)
+                .collect(Collectors.groupingBy(endpoint -> endpoint, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
+    }
+
+    @Override
+    public void close() {
+        hostTimers.shutdownNow();
+        client.close();
+        stopPlayers();
+    }
+
+    private void stopPlayers() {
+        if (!eventLoops.isShuttingDown()) {
+            visitPlayers(SimulatedPlayer::closeSockets);
+            eventLoops.shutdownGracefully(0, 10, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
+    }
+
+    /** Without faults only a sample of the rooms is probed, because the reads add load at the peak. */
+    private void handleFirstRuling(RoomHost room, int round) {
+        RoomHistory history = room.getHistory();
+        if (history.roomIndex == 0) {
+            firstRulingListener.accept(round);
+        }
+        if (round <= history.questions.size()
+                && (history.roomIndex % PROBED_ROOM_INTERVAL == 0
+                        || !workload.faults().isEmpty())) {
+            rulingReader.probeRuling(room, history.questions.get(round - 1));
+        }
+    }
+
+    private List<RoomHost> listHostedRooms() {
+        return rooms.stream()
+                .filter(room -> population.getHostWorker(room.getHistory().roomIndex) == options.workerIndex())
+                .toList();
+    }
+
+    private void visitPlayers(Consumer<SimulatedPlayer> action) {
+        loops.stream().map(loop -> loop.visitPlayers(action)).toList().forEach(CompletableFuture::join);
+    }
+
+    private boolean matchAllPlayers(Predicate<SimulatedPlayer> condition) {
+        return loops.stream().allMatch(loop -> loop.matchAllPlayers(condition));
+    }
+
+    private static <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> blockingFunction) {
+        return inputs.stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_ROOM_REQUESTS, blockingFunction))
+                .toList();
+    }
+
+    private static void sleepUntil(long time) throws InterruptedException {
+        TimeUnit.MICROSECONDS.sleep(time - RunClock.getTimeMicros());
+    }
+
+    private static boolean waitUntil(BooleanSupplier condition, long deadlineAt) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            if (RunClock.getTimeMicros() > deadlineAt) {
+                return false;
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+        return true;
+    }
+}

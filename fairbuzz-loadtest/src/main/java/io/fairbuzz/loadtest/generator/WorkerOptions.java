@@ -1,0 +1,18 @@
+package io.fairbuzz.loadtest.generator;
+
+import io.fairbuzz.loadtest.workload.Workload;
+import java.util.List;
+
+/**
+ * The part of a run that one worker plays.
+ *
+ * @param roomIds the IDs of the first rooms, which exist already; they include every shared room
+ * @param threadCount the number of event loops for players
+ */
+public record WorkerOptions(
+        Workload workload,
+        TargetCluster cluster,
+        int workerIndex,
+        int workerCount,
+        List<String> roomIds,
+        int threadCount) {}

@@ -1,0 +1,99 @@
+package io.fairbuzz.loadtest.generator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fairbuzz.loadtest.check.Findings;
+import io.fairbuzz.loadtest.generator.WorkerMessage.Phase;
+import io.fairbuzz.loadtest.report.OutputDirectory;
+import io.fairbuzz.protocol.host.HostJson;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The main routine of a worker process. */
+public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
+    private static final long JOIN_TIMEOUT_SECONDS = 180;
+    private static final long STATUS_INTERVAL_MILLIS = 250;
+    private static final long PROGRESS_INTERVAL_SECONDS = 5;
+
+    /** Plays from {@code startTime} without a coordinator, and returns the findings for the unshared rooms. */
+    public Findings runStandalone(Instant startTime, Consumer<String> log) throws IOException, InterruptedException {
+        long startAt = startTime.toEpochMilli() * 1000;
+        if (startAt < RunClock.getTimeMicros()) {
+            throw new IllegalArgumentException("--start-time " + startTime + " is in the past");
+        }
+        Files.createDirectories(outputDirectory);
+        WarmUp.warmUpJit(options);
+        try (Worker worker = new Worker(options, _ -> {});
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            Consumer<String> timedLog =
+                    text -> log.accept((RunClock.getTimeMicros() - startAt) / 1_000_000 + " s: " + text);
+            timer.scheduleAtFixedRate(
+                    () -> timedLog.accept(worker.getProgress().toString()),
+                    0,
+                    PROGRESS_INTERVAL_SECONDS,
+                    TimeUnit.SECONDS);
+            worker.createPlayers();
+            boolean joined = worker.joinPlayers(startAt - Coordinator.computeLeadMicros(options.workload()));
+            timedLog.accept(
+                    joined ? "all players joined" : "WARNING: --start-time is too early for all players to join");
+            worker.playRounds(startAt);
+            return writeResults(worker, startAt);
+        }
+    }
+
+    /** Plays under a {@link Coordinator}, which writes {@code input} and reads {@code output}. */
+    public void runCoordinated(BufferedReader input, Consumer<String> output) throws IOException, InterruptedException {
+        Consumer<WorkerMessage> sender = message -> output.accept(new String(HostJson.encode(message), UTF_8));
+        WarmUp.warmUpJit(options);
+        // Round 0 triggers nothing. It loads the classes on the path of the trigger, at both ends.
+        sender.accept(new WorkerMessage.FirstRuling(0));
+        boolean hasFaults = !options.workload().faults().isEmpty();
+        try (Worker worker = new Worker(options, round -> {
+                    if (hasFaults) {
+                        sender.accept(new WorkerMessage.FirstRuling(round));
+                    }
+                });
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            Runnable statusSender = () -> sender.accept(new WorkerMessage.Status(
+                    worker.getProgress(),
+                    hasFaults ? worker.findLargestRoomGateway().orElse(null) : null));
+            timer.scheduleAtFixedRate(statusSender, 0, STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            worker.createPlayers();
+            if (!worker.joinPlayers(RunClock.getTimeMicros() + JOIN_TIMEOUT_SECONDS * 1_000_000)) {
+                throw new IOException("only " + worker.getProgress().joinCount() + " players of worker "
+                        + options.workerIndex() + " joined within " + JOIN_TIMEOUT_SECONDS + " s");
+            }
+            statusSender.run();
+            sender.accept(new WorkerMessage.PhaseEnd(Phase.JOIN));
+            long startAt = Long.parseLong(readLine(input));
+            worker.playRounds(startAt);
+            statusSender.run();
+            sender.accept(new WorkerMessage.PhaseEnd(Phase.PLAY));
+            readLine(input);
+            writeResults(worker, startAt);
+            sender.accept(new WorkerMessage.PhaseEnd(Phase.CHECK));
+        }
+    }
+
+    private Findings writeResults(Worker worker, long startAt) throws IOException, InterruptedException {
+        return new OutputDirectory(outputDirectory, options.workload(), options.workerCount())
+                .writeWorkerResults(options.workerIndex(), startAt, worker.collectHistory())
+                .findings;
+    }
+
+    private static String readLine(BufferedReader input) throws IOException {
+        String line = input.readLine();
+        if (line == null) {
+            throw new EOFException("the coordinator has exited");
+        }
+        return line;
+    }
+}

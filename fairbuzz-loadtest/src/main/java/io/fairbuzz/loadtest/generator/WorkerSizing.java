@@ -1,0 +1,53 @@
+package io.fairbuzz.loadtest.generator;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.fairbuzz.loadtest.workload.Population;
+import io.fairbuzz.loadtest.workload.Workload;
+import io.fairbuzz.protocol.player.PlayerProtocol;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+
+/** The number of worker processes that a workload needs, and their JVM options. */
+public final class WorkerSizing {
+    private static final int MAX_SOCKETS_PER_WORKER = 16_000;
+    private static final long BASE_HEAP_BYTES = 192L << 20;
+    private static final long HEAP_BYTES_PER_PLAYER = 48_000;
+    private static final long HEAP_BYTES_PER_ANSWER = 1_000;
+
+    private WorkerSizing() {}
+
+    /** Returns the open-file limit of this process, which its child processes inherit. */
+    public static long getOpenFileLimit() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+    }
+
+    /** Leaves a fifth of the open-file limit unused. Faults cause hedging, and a disconnect leaves a socket open. */
+    public static int computeWorkerCount(Workload workload) {
+        double socketsPerPlayer = (workload.faults().isEmpty() ? 1 : PlayerProtocol.MAX_CONNECTIONS_PER_SESSION)
+                + workload.linkEvents().stream()
+                        .filter(Workload.LinkEvent::disconnect)
+                        .mapToDouble(event -> event.share()
+                                * workload.links().get(event.linkIndex()).share())
+                        .sum();
+        double capacity = Math.min(MAX_SOCKETS_PER_WORKER, 0.8 * getOpenFileLimit());
+        return Math.max(1, (int) Math.ceil(Population.countPeakPlayers(workload) * socketsPerPlayer / capacity));
+    }
+
+    /** ZGC on a heap that is touched in advance: neither a collection nor a page fault delays a burst. */
+    public static List<String> buildJvmOptions(Workload workload, int workerCount) {
+        long playerCount = Population.countPeakPlayers(workload) / workerCount;
+        long heapBytes =
+                BASE_HEAP_BYTES + playerCount * (HEAP_BYTES_PER_PLAYER + HEAP_BYTES_PER_ANSWER * workload.roundCount());
+        return List.of(
+                "-Xms" + (heapBytes >> 20) + "m",
+                "-Xmx" + 2 * (heapBytes >> 20) + "m",
+                "-XX:+UseZGC",
+                "-XX:+AlwaysPreTouch",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-Dio.netty.leakDetection.level=disabled",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow");
+    }
+}

@@ -1,0 +1,75 @@
+package io.fairbuzz.loadtest.history;
+
+import io.fairbuzz.loadtest.workload.Draws.Honesty;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The history of one player. Only the player's event loop writes it. */
+public final class PlayerRecord {
+    /**
+     * An interval in which the generator kept the player from the server.
+     *
+     * @param injectedUs the injected delay of a reconnection, or the RTT of a stalled link
+     */
+    public record Interruption(long startAt, long endAt, long injectedUs) {}
+
+    public String playerId = "";
+    public long playerKey;
+    public String link = "";
+    public @Nullable Honesty honesty;
+
+    /** Whether the player joins before round 1. */
+    public boolean initial;
+
+    public long joinStartedAt;
+    public long welcomeReadAt;
+
+    /** The time from the start of the first join to its welcome, without injected delay. */
+    public long joinLagUs;
+
+    /** The time at which the player left, vanished or stopped reading. */
+    public long leftAt;
+
+    /** The time at which close code 1000 was written. */
+    public long leaveWrittenAt;
+
+    /** The number of connection attempts, including the first. */
+    public int connectionCount;
+
+    public List<String> protocolErrors = new ArrayList<>(0);
+    public List<Interruption> interruptions = new ArrayList<>(0);
+
+    /** In the order of their first frame. */
+    public List<RoundRecord> rounds = new ArrayList<>();
+
+    public @Nullable RoundRecord findRound(int round) {
+        if (round >= 1 && round <= rounds.size() && rounds.get(round - 1).round == round) {
+            return rounds.get(round - 1);
+        }
+        for (int index = rounds.size() - 1; index >= 0; index--) {
+            if (rounds.get(index).round == round) {
+                return rounds.get(index);
+            }
+        }
+        return null;
+    }
+
+    public RoundRecord getOrCreateRound(int round) {
+        RoundRecord record = findRound(round);
+        if (record == null) {
+            record = new RoundRecord();
+            record.round = round;
+            rounds.add(record);
+        }
+        return record;
+    }
+
+    public boolean wasWelcomedBefore(long time) {
+        return welcomeReadAt != 0 && welcomeReadAt < time;
+    }
+
+    public boolean hasLeftBefore(long time) {
+        return leftAt != 0 && leftAt < time;
+    }
+}

@@ -1,0 +1,39 @@
+package io.fairbuzz.loadtest.history;
+
+import io.fairbuzz.protocol.host.Ruling;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** What the host sent and read for one question. */
+public final class QuestionRecord {
+    /**
+     * One read of the ruling.
+     *
+     * @param status the HTTP status, or 0 without a response
+     * @param digest the ruling's digest, for status 200
+     * @param bodyChecksum the CRC-32C of all pages, or 0 for a read of the first entry only
+     */
+    public record RulingRead(
+            String source, int status, @Nullable String digest, long bodyChecksum) {}
+
+    public int round;
+    public long scheduledAt;
+
+    /** The generator's scheduling delay. */
+    public volatile long sendLagUs;
+
+    public volatile long sentAt;
+
+    /** The time at which the host read the 200 or 201. */
+    public volatile long openedAt;
+
+    /** The last error of opening the question or reading its ruling. */
+    public volatile @Nullable String failure;
+
+    /** The whole ruling, read after the last round and the last fault. */
+    public volatile @Nullable Ruling ruling;
+
+    /** Each read began after a player or the host had seen the ruling. */
+    public List<RulingRead> reads = new CopyOnWriteArrayList<>();
+}

@@ -1,0 +1,41 @@
+package io.fairbuzz.loadtest.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The history of one room, or one worker's part of it. */
+public final class RoomHistory {
+    public int roomIndex;
+    public String roomId = "";
+
+    /** A node ID, as of the start of the run, like those in {@link #replicas} and {@link #gateways}. */
+    public String primary = "";
+
+    public List<String> replicas = List.of();
+    public Set<String> gateways = new TreeSet<>();
+
+    /** One for each round on the worker that hosts the room, and empty on the others. */
+    public List<QuestionRecord> questions = new ArrayList<>();
+
+    public List<PlayerRecord> players = new ArrayList<>();
+
+    /** Adds another worker's part of this room, and returns this history. */
+    public RoomHistory addPart(RoomHistory part) {
+        gateways.addAll(part.gateways);
+        questions.addAll(part.questions);
+        players.addAll(part.players);
+        return this;
+    }
+
+    /** Returns the time at which a player first read the ruling of {@code round}, or 0 if none did. */
+    public long findFirstRulingReadAt(int round) {
+        return players.stream()
+                .map(player -> player.findRound(round))
+                .mapToLong(record -> record == null ? 0 : record.rulingReadAt)
+                .filter(readAt -> readAt != 0)
+                .min()
+                .orElse(0);
+    }
+}

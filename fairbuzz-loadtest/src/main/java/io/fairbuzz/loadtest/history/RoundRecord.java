@@ -1,0 +1,111 @@
+package io.fairbuzz.loadtest.history;
+
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What one player sent and received for one question. Where a frame has copies, the times are those of the first. */
+public final class RoundRecord {
+    /** The value of {@link #reply} for an accepted answer. */
+    public static final String RECEIPT = "receipt";
+
+    public int round;
+
+    public long promptReadAt;
+    public long promptDelayUs;
+    public long displayedAt;
+    public long elapsedUs;
+    public boolean promptIneligible;
+
+    /** The time of the answer or the pass, on the player's side of the link. */
+    public long inputAt;
+
+    public boolean answered;
+    public long trueReactionUs;
+    public long reportedUs;
+    public @Nullable String choice;
+
+    /** The time at which the answer or the pass was written to a socket. */
+    public long writtenAt;
+
+    public long uplinkDelayUs;
+
+    /** The generator's scheduling delay for the {@code displayed} frame. */
+    public long displayedLagUs;
+
+    /** The generator's scheduling delay for the answer or the pass, accumulated since the prompt was read. */
+    public long writeLagUs;
+
+    public @Nullable Long lowestCutoffUs;
+
+    public long replyReadAt;
+
+    /** {@link #RECEIPT} or the reason of a refusal. */
+    public @Nullable String reply;
+
+    /** Two replies differed, or a receipt named another time than the reported one. */
+    public boolean replyInconsistent;
+
+    public long rulingReadAt;
+    public long rulingDeliveredAt;
+    public long rulingDelayUs;
+
+    /** See {@link #computeFingerprint}. */
+    public long rulingFingerprint;
+
+    public @Nullable String status;
+    public int rank;
+    public long rankedUs;
+
+    /** Two copies of the ruling differed. */
+    public boolean rulingInconsistent;
+
+    /** Returns a hash of the part of a ruling frame that is equal for all players. */
+    public static long computeFingerprint(
+            String digest, @Nullable String winner, int rankedCount, List<ServerMessage.TopEntry> top) {
+        long hash = mixHash(mixHash(digest.hashCode(), Objects.hashCode(winner)), rankedCount);
+        for (ServerMessage.TopEntry entry : top) {
+            hash = mixHash(mixHash(mixHash(hash, entry.rank()), entry.playerId().hashCode()), entry.reactionMicros());
+        }
+        return hash;
+    }
+
+    public void recordReply(String outcome, long readAt) {
+        if (reply == null) {
+            reply = outcome;
+            replyReadAt = readAt;
+        }
+        replyInconsistent |= !outcome.equals(reply);
+    }
+
+    public void recordRuling(ServerMessage.Ruling ruling, long readAt, long delayUs) {
+        long fingerprint = computeFingerprint(ruling.digest(), ruling.winner(), ruling.rankedCount(), ruling.top());
+        int ownRank = Objects.requireNonNullElse(ruling.you().rank(), 0);
+        long ownReactionUs = Objects.requireNonNullElse(ruling.you().reactionMicros(), 0L);
+        if (status == null) {
+            rulingReadAt = readAt;
+            rulingDelayUs = delayUs;
+            rulingFingerprint = fingerprint;
+            status = ruling.you().status().intern();
+            rank = ownRank;
+            rankedUs = ownReactionUs;
+        }
+        rulingInconsistent |= fingerprint != rulingFingerprint
+                || !ruling.you().status().equals(status)
+                || ownRank != rank
+                || ownReactionUs != rankedUs;
+    }
+
+    public boolean hasReceipt() {
+        return RECEIPT.equals(reply);
+    }
+
+    public boolean hasRefusal() {
+        return reply != null && !hasReceipt();
+    }
+
+    private static long mixHash(long hash, long value) {
+        return hash * 0x9E3779B97F4A7C15L + value;
+    }
+}

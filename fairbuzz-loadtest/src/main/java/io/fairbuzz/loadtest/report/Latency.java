@@ -1,0 +1,21 @@
+package io.fairbuzz.loadtest.report;
+
+/** The measured latencies. The report names them in lower case, with the suffix {@code _ms}. */
+public enum Latency {
+    /** From the room's last honest input to the ruling reaching each player. */
+    RULING_WAIT,
+    /** {@link #RULING_WAIT} for a server that costs nothing and knows who will not arrive. */
+    ORACLE_WAIT,
+    /** From writing a room's last needed frame to each player's socket yielding the ruling, if nobody is silent. */
+    SERVICE_LAG,
+    /** From the first socket of a room yielding the ruling to each one yielding it. */
+    RULING_FAN_OUT,
+    /** From the scheduled question to the prompt being read. */
+    PROMPT_LAG,
+    /** From writing an answer to reading its reply. */
+    RECEIPT_LAG,
+    /** How late the generator sent a question, a display acknowledgement, an answer or a pass. */
+    GENERATOR_LAG,
+    /** From the start of a join to its welcome, without injected delay, for join events and churn. */
+    JOIN_LAG
+}

@@ -1,0 +1,155 @@
+package io.fairbuzz.loadtest.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fairbuzz.loadtest.check.Findings;
+import io.fairbuzz.loadtest.check.Violation;
+import io.fairbuzz.loadtest.faults.FaultEvent;
+import io.fairbuzz.loadtest.workload.Workload;
+import io.fairbuzz.protocol.host.HostJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The content of report.json. */
+public record Report(ObjectNode json) {
+    private static final int FORMAT_VERSION = 1;
+    private static final long PEAK_WINDOW_MILLIS = 300;
+    private static final double MAX_VALID_GENERATOR_LAG_MILLIS = 10;
+
+    /** {@code usage} is null if the nodes ran on other machines. */
+    static Report buildReport(
+            Workload workload, Summary summary, long startAt, @Nullable ServerUsage usage, List<FaultEvent> faults) {
+        ObjectNode json = HostJson.MAPPER.createObjectNode();
+        json.put("format_version", FORMAT_VERSION).put("name", workload.name()).put("seed", workload.seed());
+        json.put("rooms", workload.roomCount()).put("players", workload.playerCount());
+        putFindings(json, workload, summary.findings);
+        for (Latency latency : Latency.values()) {
+            Distribution total = new Distribution();
+            for (int round = 1; round <= workload.roundCount(); round++) {
+                total.addDistribution(summary.getDistribution(round, latency));
+            }
+            putLatency(json, latency, total);
+        }
+        json.put("latencies_valid", json.at("/generator_lag_ms/p99").asDouble() <= MAX_VALID_GENERATOR_LAG_MILLIS);
+        json.put("peak_answers_per_300ms", computePeakCount(summary, Long.MIN_VALUE, Long.MAX_VALUE));
+        putUsage(json, usage, summary.findings.sumCounts(Findings.Counter.ANSWERS));
+        json.set("faults", HostJson.MAPPER.valueToTree(faults));
+        for (int round = 1; round <= workload.roundCount(); round++) {
+            ObjectNode roundJson = json.withArrayProperty("rounds").addObject().put("round", round);
+            for (Latency latency : Latency.values()) {
+                putLatency(roundJson, latency, summary.getDistribution(round, latency));
+            }
+            long fromAt = startAt + workload.getRoundStartMicros(round);
+            roundJson.put(
+                    "peak_answers_per_300ms",
+                    computePeakCount(summary, fromAt / 1000, (fromAt + workload.roundIntervalMicros()) / 1000));
+        }
+        return new Report(json);
+    }
+
+    /** Returns whether the run had no violation, no wrong winner and no eligible answer refused. */
+    public boolean hasPassed() {
+        return json.path("passed").asBoolean();
+    }
+
+    /** Returns the main figures and the verdict for a terminal. */
+    public List<String> formatLines() {
+        List<String> lines = new ArrayList<>();
+        lines.add("%-20s%10s%10s%10s%10s".formatted("", "mean", "p50", "p99", "max"));
+        for (Latency latency : Latency.values()) {
+            String name = formatName(latency) + "_ms";
+            JsonNode values = json.path(name);
+            if (values.path("count").asLong() > 0) {
+                lines.add(String.format(
+                        Locale.ROOT,
+                        "%-20s%10.1f%10.1f%10.1f%10.1f",
+                        name,
+                        values.path("mean").asDouble(),
+                        values.path("p50").asDouble(),
+                        values.path("p99").asDouble(),
+                        values.path("max").asDouble()));
+            }
+        }
+        lines.add(formatFields("rulings", "answers", "peak_answers_per_300ms", "reconnections", "refusals"));
+        lines.add(formatFields("server_cpu_us_per_answer", "server_cores", "server_rss_mb"));
+        if (!json.path("latencies_valid").asBoolean()) {
+            lines.add("The latencies are invalid: the generator's own p99 lag exceeds 10 ms.");
+        }
+        json.path("examples")
+                .forEachEntry(
+                        (kind, texts) -> lines.add(kind + ": " + texts.path(0).asText()));
+        long violationCount = json.path("violations")
+                .valueStream()
+                .mapToLong(JsonNode::asLong)
+                .sum();
+        lines.add((hasPassed() ? "PASSED" : "FAILED") + ": violations=" + violationCount + " "
+                + formatFields("wrong_winners", "eligible_refused", "unread_replicas"));
+        return lines;
+    }
+
+    private String formatFields(String... names) {
+        List<String> fields = new ArrayList<>();
+        for (String name : names) {
+            fields.add(name + "=" + json.path(name));
+        }
+        return String.join(" ", fields);
+    }
+
+    private static String formatName(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static void putFindings(ObjectNode json, Workload workload, Findings findings) {
+        json.put("passed", !findings.hasFailure());
+        for (Violation kind : Violation.values()) {
+            json.withObjectProperty("violations").put(formatName(kind), findings.violations.getOrDefault(kind, 0L));
+        }
+        json.put("wrong_winners", findings.wrongWinnerCount);
+        json.set("examples", HostJson.MAPPER.valueToTree(findings.examples));
+        json.put("rulings", findings.rulingCount).put("unread_replicas", findings.unreadReplicaCount);
+        for (Findings.Counter counter : Findings.Counter.values()) {
+            json.put(formatName(counter), findings.sumCounts(counter));
+        }
+        json.set("refusals", HostJson.MAPPER.valueToTree(findings.refusalCounts));
+        for (Workload.LinkClass link : workload.links()) {
+            ObjectNode linkJson = json.withArrayProperty("links").addObject().put("name", link.name());
+            for (Findings.Counter counter : Findings.Counter.values()) {
+                linkJson.put(formatName(counter), findings.getCount(link.name(), counter));
+            }
+        }
+    }
+
+    private static void putLatency(ObjectNode json, Latency latency, Distribution values) {
+        json.putObject(formatName(latency) + "_ms")
+                .put("p50", values.getPercentileMillis(50))
+                .put("p99", values.getPercentileMillis(99))
+                .put("max", values.getPercentileMillis(100))
+                .put("mean", values.getMeanMillis())
+                .put("count", values.getCount());
+    }
+
+    private static void putUsage(ObjectNode json, @Nullable ServerUsage usage, long answerCount) {
+        json.putNull("server_cpu_us_per_answer").putNull("server_cores").putNull("server_rss_mb");
+        if (usage == null || !usage.cpuTime().isPositive()) {
+            return;
+        }
+        double cpuNanos = (double) usage.cpuTime().toNanos();
+        if (answerCount > 0) {
+            json.put("server_cpu_us_per_answer", Math.rint(cpuNanos / 100 / answerCount) / 10);
+        }
+        json.put("server_cores", Math.rint(100 * cpuNanos / usage.elapsedTime().toNanos()) / 100);
+        json.put("server_rss_mb", usage.residentKibibytes() / 1024);
+    }
+
+    /** Returns the most answers in a 300 ms window that starts in [{@code fromMillis}, {@code toMillis}). */
+    private static int computePeakCount(Summary summary, long fromMillis, long toMillis) {
+        return summary.answerCounts.subMap(fromMillis, toMillis).keySet().stream()
+                .mapToInt(millis -> summary.answerCounts.subMap(millis, millis + PEAK_WINDOW_MILLIS).values().stream()
+                        .mapToInt(Integer::intValue)
+                        .sum())
+                .max()
+                .orElse(0);
+    }
+}

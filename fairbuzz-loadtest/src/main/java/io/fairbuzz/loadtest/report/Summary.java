@@ -1,0 +1,60 @@
+package io.fairbuzz.loadtest.report;
+
+import io.fairbuzz.loadtest.check.Findings;
+import io.fairbuzz.loadtest.check.HistoryChecker;
+import io.fairbuzz.loadtest.history.PlayerRecord;
+import io.fairbuzz.loadtest.history.QuestionRecord;
+import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The findings and measures of a set of rooms. The summaries of disjoint sets add up. Not thread-safe. */
+public final class Summary {
+    public Findings findings = new Findings();
+
+    /** By round. */
+    public Map<Integer, Map<Latency, Distribution>> latencies = new TreeMap<>();
+
+    /** The number of answers first written in each millisecond since the epoch. */
+    public NavigableMap<Long, Integer> answerCounts = new TreeMap<>();
+
+    /** The rows of rooms.csv. */
+    public List<String> roomRows = new ArrayList<>();
+
+    /** Checks and measures the complete history of a room. */
+    public void addRoom(RoomHistory room, Workload workload) {
+        HistoryChecker.checkRoom(room, workload.question(), findings);
+        for (QuestionRecord question : room.questions) {
+            QuestionMeasures measures = new QuestionMeasures(room, question);
+            measures.getLatencies()
+                    .forEach((latency, values) ->
+                            values.forEach(getDistribution(question.round, latency)::recordMicros));
+            measures.streamAnswerWriteTimes().forEach(time -> answerCounts.merge(time / 1000, 1, Integer::sum));
+            roomRows.add(measures.formatRow());
+        }
+        for (PlayerRecord player : room.players) {
+            if (!player.initial && player.welcomeReadAt != 0) {
+                long round = room.questions.stream()
+                        .filter(question -> question.scheduledAt <= player.joinStartedAt)
+                        .count();
+                getDistribution((int) Math.max(1, round), Latency.JOIN_LAG).recordMicros(player.joinLagUs);
+            }
+        }
+    }
+
+    public void addSummary(Summary other) {
+        findings.addFindings(other.findings);
+        other.latencies.forEach((round, byLatency) -> byLatency.forEach(
+                (latency, values) -> getDistribution(round, latency).addDistribution(values)));
+        other.answerCounts.forEach((millis, count) -> answerCounts.merge(millis, count, Integer::sum));
+        roomRows.addAll(other.roomRows);
+    }
+
+    Distribution getDistribution(int round, Latency latency) {
+        return latencies.computeIfAbsent(round, _ -> new TreeMap<>()).computeIfAbsent(latency, _ -> new Distribution());
+    }
+}
