@@ -7,6 +7,7 @@ import io.fairbuzz.cli.cluster.DrainCommand;
 import io.fairbuzz.cli.cluster.NodeCommand;
 import io.fairbuzz.cli.cluster.StatusCommand;
 import io.fairbuzz.cli.demo.DemoCommand;
+import io.fairbuzz.cli.load.LoadCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -40,6 +41,7 @@ public final class Main {
         commandLine.addSubcommand(new DemoCommand());
         commandLine.addSubcommand(new BackupCommand());
         commandLine.addSubcommand(new RestoreCommand());
+        commandLine.addSubcommand(new LoadCommand());
         commandLine.addSubcommand(new CommandLine.HelpCommand());
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::reportFailure);
     }
