@@ -80,26 +80,32 @@ class SegmentedLogStorageTest {
         long nextIndex = 1;
         for (int step = 0; step < 300; step++) {
             int operation = expected.isEmpty() ? -1 : random.nextInt(16);
-switch (operation) { case 0 -> {
-                nextIndex = random.nextLong(expected.firstKey(), nextIndex);
-                storage.truncateSuffix(nextIndex - 1);
-                expected.tailMap(nextIndex).clear();
-            } case 1 -> {
-                long firstIndexKept = random.nextLong(expected.firstKey(), nextIndex + 10);
-                storage.truncatePrefix(firstIndexKept);
-                expected.headMap(firstIndexKept).clear();
-                nextIndex = Math.max(nextIndex, firstIndexKept);
-            } case 2 -> {
-                nextIndex += 10;
-                storage.reset(nextIndex);
-                expected.clear();
-            } case 3 -> {
-                reopenStorage();
-            } default -> {
- List<LogEntry> batch =
-                        List.of(createEntry(nextIndex++, "first " + step), createEntry(nextIndex++, "second " + step));
-                storage.appendEntries(batch);
-                batch.forEach(entry -> expected.put(entry.getId().getIndex(), entry));
+            switch (operation) {
+                case 0 -> {
+                    nextIndex = random.nextLong(expected.firstKey(), nextIndex);
+                    storage.truncateSuffix(nextIndex - 1);
+                    expected.tailMap(nextIndex).clear();
+                }
+                case 1 -> {
+                    long firstIndexKept = random.nextLong(expected.firstKey(), nextIndex + 10);
+                    storage.truncatePrefix(firstIndexKept);
+                    expected.headMap(firstIndexKept).clear();
+                    nextIndex = Math.max(nextIndex, firstIndexKept);
+                }
+                case 2 -> {
+                    nextIndex += 10;
+                    storage.reset(nextIndex);
+                    expected.clear();
+                }
+                case 3 -> {
+                    reopenStorage();
+                }
+                default -> {
+                    List<LogEntry> batch = List.of(
+                            createEntry(nextIndex++, "first " + step), createEntry(nextIndex++, "second " + step));
+                    storage.appendEntries(batch);
+                    batch.forEach(entry -> expected.put(entry.getId().getIndex(), entry));
+                }
             }
             expected.forEach(
                     (index, entry) -> assertThat(storage.getEntry(index)).isEqualTo(entry));
