@@ -64,8 +64,8 @@ final class DemoScript {
                 AnswerPlan.of(233),
                 AnswerPlan.of(296),
                 AnswerPlan.of(274));
-        NodeProcess primary = room.getPrimary();
         ScriptedQuestion question = openQuestion("retries, an impossible time and a server pause", plans);
+        NodeProcess primary = room.getPrimary();
         printer.printLine("ada-fiber sends 3 copies. ben-fiber answers after 240 ms and reports 1900 ms.");
         Thread.sleep(PAUSE_DURATION);
         primary.pause();
@@ -77,9 +77,9 @@ final class DemoScript {
     }
 
     private void playPrimaryCrashBeforeRuling() throws IOException, InterruptedException {
-        NodeProcess primary = room.getPrimary();
         ScriptedQuestion question =
                 openQuestion("the primary crashes during the question", planAnswers(248, 270, 322, 265, 229));
+        NodeProcess primary = room.getPrimary();
         Polling.waitUntil(question.histories().getFirst()::hasReply, "the first receipt", TIMEOUT);
         primary.kill();
         printer.printFault("Killed the primary, " + primary + ", after the first receipt (SIGKILL).");
@@ -88,9 +88,9 @@ final class DemoScript {
     }
 
     private void playPrimaryCrashAfterRuling() throws IOException, InterruptedException {
-        NodeProcess primary = room.getPrimary();
         ScriptedQuestion question =
                 openQuestion("the primary crashes once a player has the ruling", planAnswers(288, 256, 301, 219, 243));
+        NodeProcess primary = room.getPrimary();
         PlayerHistory reader = question.histories().getFirst();
         Polling.waitUntil(reader::hasRuling, "the first ruling", TIMEOUT);
         primary.kill();
