@@ -3,6 +3,7 @@ package io.fairbuzz.loadtest.generator;
 import io.fairbuzz.client.player.EventLoopScheduler;
 import io.fairbuzz.client.player.Scheduler;
 import io.fairbuzz.client.player.WebSocketConnector;
+import io.fairbuzz.loadtest.baseline.SocketIoFraming;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -40,6 +41,7 @@ final class PlayerLoop implements Scheduler {
         this.timers = new EventLoopScheduler(eventLoop, RunClock::getTimeMicros);
         this.connector = new WebSocketConnector(eventLoop);
         connector.setDecoder(new RulingCache());
+        connector.setPipelineCustomizer(SocketIoFraming::installIfRequired);
         Path certificatesFile = options.cluster().getTrustedCertificatesFile();
         if (certificatesFile != null) {
             connector.setSslContext(SslContextBuilder.forClient()
