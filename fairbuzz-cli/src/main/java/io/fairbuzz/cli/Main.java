@@ -7,6 +7,7 @@ import io.fairbuzz.cli.cluster.DrainCommand;
 import io.fairbuzz.cli.cluster.NodeCommand;
 import io.fairbuzz.cli.cluster.StatusCommand;
 import io.fairbuzz.cli.demo.DemoCommand;
+import io.fairbuzz.cli.fairness.FairnessCommand;
 import io.fairbuzz.cli.load.LoadCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,6 +40,7 @@ public final class Main {
         commandLine.addSubcommand(new DrainCommand());
         commandLine.addSubcommand(new VerifyCommand());
         commandLine.addSubcommand(new DemoCommand());
+        commandLine.addSubcommand(new FairnessCommand());
         commandLine.addSubcommand(new BackupCommand());
         commandLine.addSubcommand(new RestoreCommand());
         commandLine.addSubcommand(new LoadCommand());

@@ -1,0 +1,94 @@
+package io.fairbuzz.cli.fairness;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.fairbuzz.loadtest.workload.Draws;
+import io.fairbuzz.loadtest.workload.PlayerPlan;
+import io.fairbuzz.loadtest.workload.Population;
+import io.fairbuzz.loadtest.workload.Workload;
+import io.fairbuzz.loadtest.workload.WorkloadFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "policies",
+        description = "Simulates deadline policies on the same draws, and writes policies.md and policies.svg. Every"
+                + " player is honest and keeps one connection; churn, join events and faults are ignored.")
+@SuppressWarnings("NullAway.Init")
+final class PoliciesCommand implements Callable<Integer> {
+    @Option(names = "--workload", required = true, paramLabel = "FILE", description = "A workload file; repeatable.")
+    private List<Path> workloadFiles;
+
+    @Option(names = "--output", required = true, paramLabel = "DIR", description = "The directory for the results.")
+    private Path outputDirectory;
+
+    @Option(
+            names = "--populations",
+            defaultValue = "1",
+            paramLabel = "N",
+            description =
+                    "Independent sets of players to simulate (default: 1). The first is the one that `load` plays.")
+    private int populationCount;
+
+    @Override
+    public Integer call() throws IOException {
+        if (populationCount < 1) {
+            throw new IllegalArgumentException("--populations must be at least 1, but is " + populationCount);
+        }
+        List<Workload> workloads = new ArrayList<>();
+        for (Path file : workloadFiles) {
+            Workload workload = WorkloadFile.readWorkload(file);
+            if (workload.question().closeAfter() != null || workload.question().correctChoices() != null) {
+                throw new IllegalArgumentException(file + ": close_after and correct_choices cannot be simulated");
+            }
+            workloads.add(workload);
+        }
+        Files.createDirectories(outputDirectory);
+        List<String> tables = new ArrayList<>();
+        PolicyPlot plot = new PolicyPlot();
+        for (Workload workload : workloads) {
+            Map<Policy, PolicyResult> results = new LinkedHashMap<>();
+            Stream.concat(Policy.MAIN_POLICIES.stream(), Policy.VARIANTS.stream())
+                    .forEach(policy -> results.put(policy, simulatePolicy(policy, workload, populationCount)));
+            String title = workload.name() + ", "
+                    + (long) populationCount * workload.roomCount() * workload.roundCount() + " rulings";
+            StringBuilder table = new StringBuilder("## " + title + "\n\n" + PolicyResult.TABLE_HEADER);
+            results.forEach((policy, result) -> table.append(result.formatRow(policy.name())));
+            System.out.println(table);
+            tables.add(table.toString());
+            plot.addPanel(title, results);
+        }
+        Files.write(outputDirectory.resolve("policies.md"), tables);
+        Files.writeString(outputDirectory.resolve("policies.svg"), plot.formatSvg());
+        return 0;
+    }
+
+    static PolicyResult simulatePolicy(Policy policy, Workload workload, int populationCount) {
+        Map<Integer, List<PlayerPlan>> rooms = new Population(workload, 1)
+                .listPlayers(0).stream()
+                        .filter(plan -> plan.joinMicros() == PlayerPlan.INITIAL)
+                        .collect(groupingBy(PlayerPlan::roomIndex));
+        return rooms.values().parallelStream()
+                .flatMap(plans -> IntStream.range(0, populationCount).mapToObj(index -> selectGeneration(plans, index)))
+                .map(plans -> RoomModel.playRoom(policy, new Draws(workload), plans))
+                .collect(PolicyResult::new, PolicyResult::addResult, PolicyResult::addResult);
+    }
+
+    /** Each generation of a slot has draws of its own. */
+    private static List<PlayerPlan> selectGeneration(List<PlayerPlan> plans, int generation) {
+        return plans.stream()
+                .map(plan ->
+                        new PlayerPlan(plan.slot(), generation, plan.roomIndex(), PlayerPlan.INITIAL, PlayerPlan.NEVER))
+                .toList();
+    }
+}
