@@ -58,10 +58,8 @@ final class ShardCalls {
                 throw createError(HostReply.Reason.NOT_IN_BACKUP, subject);
             }
             // The cached map may be stale, so only the control leader can tell that the shard does not exist.
-            return admin.getStatus().handle((status, failure) -> {
-                boolean isAbsent = failure == null
-                        && status.controlLeader() != null
-                        && status.shards().stream().noneMatch(known -> known.shard() == shard);
+            return admin.confirmMap().handle((_, failure) -> {
+                boolean isAbsent = failure == null && cluster.getReplicas(shard).isEmpty();
                 throw isAbsent
                         ? createAbsenceError(absentCode, subject)
                         : createError(HostReply.Reason.UNAVAILABLE, subject);

@@ -1,6 +1,5 @@
 package io.fairbuzz.server.cluster;
 
-import io.fairbuzz.protocol.cluster.ClusterStatus;
 import org.jspecify.annotations.Nullable;
 
 /** A request about {@code nodeId} between nodes. All actions but {@code PROBE} go to the control leader. */
@@ -8,7 +7,9 @@ record AdminRequest(Action action, String nodeId) {
     enum Action {
         /** Asks any node for its current {@link Heartbeat}. */
         PROBE,
-        STATUS,
+
+        /** Asks for the map version that includes every change committed before the request. */
+        CONFIRM_VERSION,
         DRAIN,
         CANCEL_DRAIN
     }
@@ -16,7 +17,7 @@ record AdminRequest(Action action, String nodeId) {
     /** At most one component is set, and none after a successful drain request. */
     record Reply(
             @Nullable Heartbeat heartbeat,
-            @Nullable ClusterStatus status,
+            @Nullable Long mapVersion,
             @Nullable String refusal) {
         static final Reply DONE = new Reply(null, null, null);
     }

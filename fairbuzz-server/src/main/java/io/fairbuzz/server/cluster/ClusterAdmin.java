@@ -12,6 +12,9 @@ public interface ClusterAdmin {
     /** Serves {@code GET /v1/cluster}. Without a control leader it reports the cached map. */
     CompletableFuture<ClusterStatus> getStatus();
 
+    /** Succeeds only if the {@link ClusterView} holds every change that was committed before this call. */
+    CompletableFuture<Void> confirmMap();
+
     /** Serves {@code PUT} (true) and {@code DELETE} (false) of {@code /v1/cluster/nodes/{node_id}/drain}. */
     CompletableFuture<Void> setDraining(String nodeId, boolean draining);
 }

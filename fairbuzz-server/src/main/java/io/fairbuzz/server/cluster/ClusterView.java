@@ -14,7 +14,7 @@ public interface ClusterView {
     /** Returns the shards that take new rooms. Choosing among them uniformly balances players over the nodes. */
     List<Integer> getShardIdsForNewRooms();
 
-    /** Returns whether {@code shard} was restored from a backup, and so must refuse every write. */
+    /** Returns whether {@code shard} predates a restore, and so must refuse every write. It need not exist. */
     boolean isReadOnly(int shard);
 
     /** Returns the node IDs that hold {@code shard}, preferred leader first; empty if the shard is unknown. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
@@ -81,14 +82,13 @@ public final class ControlClient implements ClusterAdmin {
 
     /** Returns the current heartbeat of {@code nodeId}. */
     CompletableFuture<Heartbeat> probeNode(String nodeId) {
-        return sendRequest(nodeId, new AdminRequest(Action.PROBE, nodeId), HEARTBEAT_TIMEOUT)
+        return sendRequest(nodeId, MessageType.ADMIN, new AdminRequest(Action.PROBE, nodeId), AdminRequest.Reply.class)
                 .thenApply(reply -> Objects.requireNonNull(reply.heartbeat()));
     }
 
     @Override
     public CompletableFuture<ClusterStatus> getStatus() {
-        return sendRequest(leader, new AdminRequest(Action.STATUS, ""), ADMIN_TIMEOUT)
-                .thenApply(reply -> Objects.requireNonNull(reply.status()))
+        return sendRequest(leader, MessageType.CLUSTER_STATUS, Map.of(), ClusterStatus.class)
                 .exceptionallyAsync(
                         failure -> StatusBuilder.buildStatus(config, cache.getMap(), new HeartbeatTable(), null));
     }
@@ -98,24 +98,35 @@ public final class ControlClient implements ClusterAdmin {
         if (leader != null && cache.findMember(nodeId) == null) {
             return CompletableFuture.failedFuture(new NoSuchElementException("no member has node_id " + nodeId));
         }
-        return sendRequest(
-                        leader, new AdminRequest(draining ? Action.DRAIN : Action.CANCEL_DRAIN, nodeId), ADMIN_TIMEOUT)
-                .thenAccept(reply -> {
-                    if (reply.refusal() != null) {
-                        throw new IllegalStateException(reply.refusal());
-                    }
-                });
+        return askLeader(draining ? Action.DRAIN : Action.CANCEL_DRAIN, nodeId).thenAccept(reply -> {
+            if (reply.refusal() != null) {
+                throw new IllegalStateException(reply.refusal());
+            }
+        });
     }
 
-    private CompletableFuture<AdminRequest.Reply> sendRequest(
-            @Nullable String nodeId, AdminRequest request, Duration timeout) {
+    @Override
+    public CompletableFuture<Void> confirmMap() {
+        return askLeader(Action.CONFIRM_VERSION, transport.getLocalNodeId()).thenAccept(reply -> {
+            if (cache.getMap().version < Objects.requireNonNull(reply.mapVersion())) {
+                throw new ReplicationException("the cached map is older than version " + reply.mapVersion());
+            }
+        });
+    }
+
+    private CompletableFuture<AdminRequest.Reply> askLeader(Action action, String nodeId) {
+        return sendRequest(leader, MessageType.ADMIN, new AdminRequest(action, nodeId), AdminRequest.Reply.class);
+    }
+
+    private <T> CompletableFuture<T> sendRequest(
+            @Nullable String nodeId, MessageType type, Object request, Class<T> replyType) {
         if (nodeId == null) {
             return CompletableFuture.failedFuture(
                     new ReplicationException("the control group has no reachable leader"));
         }
         return transport
-                .request(nodeId, MessageType.ADMIN, ClusterJson.encodeValue(request), timeout)
-                .thenApplyAsync(reply -> ClusterJson.decodeValue(reply, AdminRequest.Reply.class));
+                .request(nodeId, type, ClusterJson.encodeValue(request), ADMIN_TIMEOUT)
+                .thenApplyAsync(reply -> ClusterJson.decodeValue(reply, replyType));
     }
 
     private void handleReply(String nodeId, byte[] payload, CompletableFuture<@Nullable String> recorder) {

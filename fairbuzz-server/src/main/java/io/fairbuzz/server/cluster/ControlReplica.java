@@ -67,6 +67,10 @@ final class ControlReplica implements ReplicatedStateMachine {
         return StatusBuilder.buildStatus(config, appliedMap, requirePlanner().heartbeats, localNodeId);
     }
 
+    CompletableFuture<Long> confirmVersion() {
+        return Objects.requireNonNull(log).confirmRead().thenApply(_ -> appliedMap.version);
+    }
+
     /** Completes once the request is refused or committed. */
     CompletableFuture<AdminRequest.Reply> setDraining(String nodeId, boolean draining) {
         if (pendingDrains.size() >= MAX_PENDING_DRAIN_COUNT) {

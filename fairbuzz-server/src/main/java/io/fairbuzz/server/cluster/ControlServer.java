@@ -45,11 +45,17 @@ final class ControlServer {
                 MessageType.CONTROL,
                 Heartbeat.class,
                 heartbeat -> CompletableFuture.completedFuture(handleHeartbeat(heartbeat)));
+        registerHandler(
+                MessageType.CLUSTER_STATUS,
+                Object.class,
+                _ -> CompletableFuture.completedFuture(
+                        requireControlReplica().buildStatus(transport.getLocalNodeId())));
         registerHandler(MessageType.ADMIN, AdminRequest.class, request -> switch (request.action()) {
             case PROBE -> CompletableFuture.completedFuture(new AdminRequest.Reply(localHeartbeat.get(), null, null));
-            case STATUS ->
-                CompletableFuture.completedFuture(new AdminRequest.Reply(
-                        null, requireControlReplica().buildStatus(transport.getLocalNodeId()), null));
+            case CONFIRM_VERSION ->
+                requireControlReplica()
+                        .confirmVersion()
+                        .thenApply(version -> new AdminRequest.Reply(null, version, null));
             case DRAIN -> requireControlReplica().setDraining(request.nodeId(), true);
             case CANCEL_DRAIN -> requireControlReplica().setDraining(request.nodeId(), false);
         });

@@ -16,7 +16,13 @@ public final class MapCache implements ClusterView {
 
     private final Deque<MapChange> recentChanges = new ArrayDeque<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final int firstShardId;
     private volatile ClusterMap map = ClusterMap.EMPTY;
+
+    /** Every shard below {@code firstShardId} belongs to the cluster from which this one was restored. */
+    public MapCache(int firstShardId) {
+        this.firstShardId = firstShardId;
+    }
 
     ClusterMap getMap() {
         return map;
@@ -79,8 +85,7 @@ public final class MapCache implements ClusterView {
 
     @Override
     public boolean isReadOnly(int shard) {
-        Assignment assignment = map.findAssignment(shard);
-        return assignment != null && assignment.readOnly();
+        return shard < firstShardId;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.fairbuzz.core.archive.KeyValueStore;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.server.FatalError;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -34,7 +36,15 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     private static final long MEBIBYTE = 1024 * 1024;
 
     static {
-        RocksDB.loadLibrary();
+        try {
+            // Unlinks the extracted library once it is mapped. By default, each killed process leaves its copy behind.
+            Path directory = Files.createTempDirectory("fairbuzz-rocksdb");
+            NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            RocksDB.loadLibrary();
+            Directories.deleteRecursively(directory);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     // Shared by all stores of the process, and never closed.

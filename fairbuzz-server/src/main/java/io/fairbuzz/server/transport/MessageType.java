@@ -9,6 +9,7 @@ public enum MessageType {
     CONTROL(5, false),
     ADMIN(6, false),
     BACKUP(7, true),
+    CLUSTER_STATUS(11, true),
     ROOM_ORDINAL(12, false),
     RAFT(16, false),
     RAFT_SNAPSHOT(17, true),

@@ -17,6 +17,7 @@ import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -93,6 +94,13 @@ final class FakeCluster implements ClusterView, ClusterAdmin {
                 List.of(new ClusterStatus.ShardStatus(
                         0, "healthy", "n0", false, 0, List.of(new ClusterStatus.ReplicaStatus("n0", "leader", 0L)))),
                 List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmMap() {
+        return hasControlLeader
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(new TimeoutException());
     }
 
     @Override

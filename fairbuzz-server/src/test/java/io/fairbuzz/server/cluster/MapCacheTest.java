@@ -48,7 +48,7 @@ class MapCacheTest {
     }
 
     private static MapCache createCache(int version) {
-        MapCache cache = new MapCache();
+        MapCache cache = new MapCache(0);
         cache.acceptChanges(IntStream.rangeClosed(1, version)
                 .mapToObj(next -> createChange("a", next))
                 .toList());
