@@ -2,32 +2,44 @@ package io.fairbuzz.core.timing;
 
 import io.fairbuzz.core.model.RoomSettings;
 
-/** Predicts one connection's link delay from a slowly decaying peak of its round trips. */
+/**
+ * Predicts one connection's link delay from a slowly decaying peak of its round trips. A spike above the link's base
+ * round trip counts many times over, because links that spike also stall for seconds (journal/deadline-policy.md).
+ *
+ * <p>A sample is an interval, which a server pause widens. The peak takes its lower bound and the base its upper bound,
+ * so a pause of any length cannot raise the prediction.
+ */
 public final class DelayEstimator {
-    /** A sample whose bounds differ by more than this overlapped a pause. */
-    private static final long MAX_SAMPLE_UNCERTAINTY_MICROS = 20_000;
-
     private static final double PEAK_HALF_LIFE_MICROS = 30_000_000;
     private static final long MARGIN_MICROS = 50_000;
 
+    /** A peak up to this far above the base is jitter and not a spike. */
+    private static final long MAX_JITTER_MICROS = 50_000;
+
+    private static final long SPIKE_GAIN = 24;
+
+    private long baseMicros = Long.MAX_VALUE;
     private long peakMicros;
     private long peakAt;
     private long lastMaxMicros;
     private long previousMaxMicros;
 
-    /** Adds a round trip that lies between {@code minMicros} and {@code maxMicros}. */
+    /** Adds a round trip that lies between {@code minMicros}, which may be negative, and {@code maxMicros}. */
     public void addSample(long now, long minMicros, long maxMicros) {
         previousMaxMicros = lastMaxMicros;
         lastMaxMicros = maxMicros;
-        if (maxMicros - minMicros <= MAX_SAMPLE_UNCERTAINTY_MICROS && maxMicros >= getPeakMicros(now)) {
-            peakMicros = maxMicros;
+        baseMicros = Math.min(baseMicros, maxMicros);
+        if (minMicros >= getPeakMicros(now)) {
+            peakMicros = minMicros;
             peakAt = now;
         }
     }
 
     /** Returns the predicted delay before clamping. */
     public long predictDelayMicros(long now) {
-        return getPeakMicros(now) * 3 / 2 + MARGIN_MICROS;
+        long decayedPeakMicros = getPeakMicros(now);
+        long spikeMicros = Math.max(MAX_JITTER_MICROS, decayedPeakMicros - baseMicros) - MAX_JITTER_MICROS;
+        return decayedPeakMicros * 3 / 2 + SPIKE_GAIN * spikeMicros + MARGIN_MICROS;
     }
 
     public long getAllowanceMicros(long now, RoomSettings settings) {
