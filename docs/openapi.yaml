@@ -354,6 +354,8 @@ components:
         round_trip_us: {$ref: "#/components/schemas/MeasuredDuration"}
         min_round_trip_us: {$ref: "#/components/schemas/MeasuredDuration"}
         arrival_us: {$ref: "#/components/schemas/MeasuredDuration"}
+        predicted_delay_ms: {type: integer}
+        unexplained_delay_ms: {type: integer}
         allowance_ms: {type: integer}
         pause_ms: {type: integer}
         reconnected: {type: boolean}

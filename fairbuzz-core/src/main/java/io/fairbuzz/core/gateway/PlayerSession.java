@@ -29,7 +29,7 @@ public final class PlayerSession {
     private static final long REPLY_OVERDUE_MICROS = 300_000;
 
     private static final long NEVER = Long.MAX_VALUE;
-    private static final AnswerTiming UNMEASURED = new AnswerTiming(Durations.UNKNOWN, 0, 0, 0, 0, true);
+    private static final AnswerTiming UNMEASURED = new AnswerTiming(Durations.UNKNOWN, 0, 0, 0, 0, 0, true);
 
     final GatewayRoom room;
     final int handle;

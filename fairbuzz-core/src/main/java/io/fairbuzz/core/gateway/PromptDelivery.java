@@ -48,6 +48,7 @@ final class PromptDelivery {
         return new AnswerTiming(
                 firstPrompt ? Math.max(0, submission.arrivedLatest - sentEarliest) : Durations.UNKNOWN,
                 minRoundTripMicros,
+                estimator.predictDelayMicros(submission.arrivedLatest),
                 allowanceMicros,
                 Math.max(serviceClock.getPausedMicrosSince(sentEarliest), chargedFrom - sentLatest),
                 Math.max(0, delayMicros - estimator.getExplainedDelayMicros()),

@@ -15,6 +15,7 @@ import io.fairbuzz.core.model.Durations;
 public record AnswerTiming(
         long maxRoundTripMicros,
         long minRoundTripMicros,
+        long predictedDelayMicros,
         long allowanceMicros,
         long pauseMicros,
         long unexplainedMicros,
@@ -26,8 +27,10 @@ public record AnswerTiming(
                 maxRoundTripMicros == Durations.UNKNOWN ? maxAgeMicros : maxRoundTripMicros,
                 minRoundTripMicros,
                 minAgeMicros,
+                Durations.toMillis(predictedDelayMicros),
                 Durations.toMillis(allowanceMicros),
                 Durations.toMillis(pauseMicros),
+                Durations.toMillis(unexplainedMicros),
                 reconnected,
                 failover,
                 unexplainedDelay);
@@ -40,6 +43,7 @@ public record AnswerTiming(
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
+                reader.readLong(),
                 reader.readBoolean());
     }
 
@@ -47,6 +51,7 @@ public record AnswerTiming(
     public void write(BinaryWriter writer) {
         writer.writeNumber(maxRoundTripMicros)
                 .writeNumber(minRoundTripMicros)
+                .writeNumber(predictedDelayMicros)
                 .writeNumber(allowanceMicros)
                 .writeNumber(pauseMicros)
                 .writeNumber(unexplainedMicros)

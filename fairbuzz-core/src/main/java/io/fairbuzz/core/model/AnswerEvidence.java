@@ -11,18 +11,22 @@ import java.util.List;
  * @param maxRoundTripMicros the longest possible time from prompt to answer, which the upper bound used, or {@link Durations#UNKNOWN}
  * @param minRoundTripMicros the shortest possible one without time lost to the service, which the lower bound used
  * @param arrivalMicros from the opening of the question to the answer's arrival, or {@link Durations#UNKNOWN}
+ * @param predictedDelayMillis the delay estimate at the answer's arrival, before clamping
  * @param allowanceMillis the link delay for which the room would have waited
  * @param pauseMillis how long the gateway was paused or cut off between prompt and answer
+ * @param unexplainedDelayMillis the delay beyond what the connection's last round trips explain
  * @param reconnected whether the connection got its prompt after the question had opened
  * @param failover whether a primary or gateway of the shard failed or stalled between opening and verdict
- * @param unexplainedDelay whether the player's other round trips fail to explain the delay
+ * @param unexplainedDelay whether such delay has exhausted the player's token bucket
  */
 public record AnswerEvidence(
         long maxRoundTripMicros,
         long minRoundTripMicros,
         long arrivalMicros,
+        long predictedDelayMillis,
         long allowanceMillis,
         long pauseMillis,
+        long unexplainedDelayMillis,
         boolean reconnected,
         boolean failover,
         boolean unexplainedDelay)
@@ -48,6 +52,8 @@ public record AnswerEvidence(
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
                 (bits & 1) != 0,
                 (bits & 2) != 0,
                 (bits & 4) != 0);
@@ -59,7 +65,9 @@ public record AnswerEvidence(
                 .writeNumber(maxRoundTripMicros)
                 .writeNumber(minRoundTripMicros)
                 .writeNumber(arrivalMicros)
+                .writeNumber(predictedDelayMillis)
                 .writeNumber(allowanceMillis)
-                .writeNumber(pauseMillis);
+                .writeNumber(pauseMillis)
+                .writeNumber(unexplainedDelayMillis);
     }
 }

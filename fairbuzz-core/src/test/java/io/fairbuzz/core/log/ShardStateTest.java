@@ -45,7 +45,7 @@ class ShardStateTest {
     }
 
     static LogRecord createAnswer(int playerIndex, long reactionMicros, String choice) {
-        var evidence = new AnswerEvidence(1, 1, 1, 1, 0, false, false, false);
+        var evidence = new AnswerEvidence(1, 1, 1, 1, 1, 0, 0, false, false, false);
         return new LogRecord.BindAnswer(
                 ROOM, 1, "p" + playerIndex, new JudgedAnswer(new Answer(reactionMicros, choice), null, evidence));
     }

@@ -61,8 +61,10 @@ final class AnswerReports {
                 .put("round_trip_us", getKnownDuration(observed.maxRoundTripMicros()))
                 .put("min_round_trip_us", getKnownDuration(observed.minRoundTripMicros()))
                 .put("arrival_us", getKnownDuration(observed.arrivalMicros()))
+                .put("predicted_delay_ms", observed.predictedDelayMillis())
                 .put("allowance_ms", observed.allowanceMillis())
                 .put("pause_ms", observed.pauseMillis())
+                .put("unexplained_delay_ms", observed.unexplainedDelayMillis())
                 .put("reconnected", observed.reconnected())
                 .put("failover", observed.failover());
         observed.getFlags().forEach(target.putArray("flags")::add);

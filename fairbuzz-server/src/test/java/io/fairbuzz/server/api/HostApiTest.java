@@ -212,7 +212,7 @@ class HostApiTest {
         JudgedAnswer late = new JudgedAnswer(
                 new Answer(200_000, "b"),
                 RefusalReason.LATE,
-                new AnswerEvidence(Durations.UNKNOWN, 900_000, 950_000, 1_200, 200, true, false, false));
+                new AnswerEvidence(Durations.UNKNOWN, 900_000, 950_000, 170, 1_200, 200, 30, true, false, false));
         server.setReply(new HostReply.AnswerState(
                 PlayerOutcome.NO_ANSWER,
                 true,
@@ -225,6 +225,7 @@ class HostApiTest {
                 {"status": "no_answer", "evidence": {"eligible": true, "passed": false,
                  "late_answer": {"reaction_us": 200000, "choice": "b", "refusal": "late", "round_trip_us": null,
                    "min_round_trip_us": 900000, "arrival_us": 950000, "allowance_ms": 1200, "pause_ms": 200,
+                   "predicted_delay_ms": 170, "unexplained_delay_ms": 30,
                    "reconnected": true, "failover": false, "flags": ["unverified_round_trip"]},
                  "close": {"reason": "deadline", "duration_us": 910000, "deadline_us": 900000, "silent_count": 1,
                    "failover": false}}}
