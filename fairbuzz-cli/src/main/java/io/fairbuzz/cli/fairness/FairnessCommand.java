@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "fairness",
         description = "Measures deadline policies, the effect of server pauses, and what modified clients gain.",
-        subcommands = {PoliciesCommand.class})
+        subcommands = {PoliciesCommand.class, PausesCommand.class, UnderReportingCommand.class})
 public final class FairnessCommand {}
