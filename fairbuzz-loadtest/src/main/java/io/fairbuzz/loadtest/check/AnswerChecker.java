@@ -142,6 +142,9 @@ final class AnswerChecker {
         }
 
         void checkRulingFrame() {
+            if (record.lowestCutoffUs != null && record.lowestCutoffUs < ruling.cutoffUs()) {
+                addViolation(Violation.WRONG_CUTOFF, "was told cutoff_us=" + record.lowestCutoffUs);
+            }
             if (record.status == null) {
                 return;
             }

@@ -27,6 +27,7 @@ final class SimulatedPlayer implements PlayerListener {
     static final long LAST_DUPLICATE_MICROS = 1_500_000;
     private static final long FIRST_DUPLICATE_MICROS = 50_000;
     private static final long OVER_REPORT_MICROS = 150_000;
+    private static final long MAX_INITIAL_JOIN_DELAY_MICROS = 50_000;
 
     private final PlayerPlan plan;
     private final Draws draws;
@@ -57,7 +58,7 @@ final class SimulatedPlayer implements PlayerListener {
             progress.rulingCount().increment();
         });
         this.connector = new DelayedConnector(
-                loop.getConnector(), loop, time -> link.drawOneWayMicros(time - loop.getStartAt()), recorder);
+                loop.getConnector(), loop, this::drawOneWayMicros, recorder);
         this.ownClock = new DriftingClock(loop, RunClock.getTimeMicros(), traits.clockRate());
         SplittableRandom random = draws.createRandom(Draws.Purpose.SESSION, plan.key(), 0);
         ClientMessage.Join join =
@@ -220,6 +221,12 @@ final class SimulatedPlayer implements PlayerListener {
                         + link.getLinkClass().jitterMicros()
                         + OVER_REPORT_MICROS;
         };
+    }
+
+    /** The initial joins precede the measurement, so a stalled link must not postpone round 1. */
+    private long drawOneWayMicros(long time) {
+        long delayMicros = link.drawOneWayMicros(time - loop.getStartAt());
+        return (record.initial && record.welcomeReadAt == 0) ? Math.min(delayMicros, MAX_INITIAL_JOIN_DELAY_MICROS) : delayMicros;
     }
 
     private Connection openConnection(String url, Connection.Listener listener) {

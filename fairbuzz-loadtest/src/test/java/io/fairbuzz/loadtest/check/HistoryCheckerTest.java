@@ -1,0 +1,149 @@
+package io.fairbuzz.loadtest.check;
+
+import static io.fairbuzz.loadtest.history.RoomFixture.START_AT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.loadtest.check.Findings.Counter;
+import io.fairbuzz.loadtest.history.PlayerRecord.Interruption;
+import io.fairbuzz.loadtest.history.QuestionRecord.RulingRead;
+import io.fairbuzz.loadtest.history.RoomFixture;
+import io.fairbuzz.loadtest.workload.Workloads;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HistoryCheckerTest {
+    private final RoomFixture fixture = new RoomFixture();
+
+    record Defect(Violation expectedKind, String description, Consumer<RoomFixture> mutation) {}
+
+    static List<Defect> listDefects() {
+        return List.of(
+                new Defect(Violation.CHANGED_RULING, "a frame differs", room -> room.getRound("b").rulingFingerprint++),
+                new Defect(Violation.CHANGED_RULING, "own rank differs", room -> room.getRound("b").rank = 1),
+                new Defect(
+                        Violation.CHANGED_RULING,
+                        "a replica has another digest",
+                        room -> room.question.reads.add(new RulingRead("n2", 200, "other", 0))),
+                new Defect(Violation.CHANGED_RULING, "replicas have different bytes", room -> {
+                    room.question.reads.add(new RulingRead("n1", 200, "digest", 1));
+                    room.question.reads.add(new RulingRead("n2", 200, "digest", 2));
+                }),
+                new Defect(Violation.LOST_RULING, "absent after the run", room -> room.question.ruling = null),
+                new Defect(
+                        Violation.LOST_RULING,
+                        "202 after a delivery",
+                        room -> room.question.reads.add(new RulingRead("n2", 202, null, 0))),
+                new Defect(Violation.WRONG_ORDER, "arrival order", room -> room.publishRuling("b", "c", "a")),
+                new Defect(
+                        Violation.WRONG_CUTOFF,
+                        "notice below the final cutoff",
+                        room -> room.getRound("c").lowestCutoffUs = 500_000L),
+                new Defect(Violation.WRONG_CUTOFF, "cutoff without buzzer mode", room -> {
+                    room.cutoffMicros = 500_000;
+                    room.publishRuling("a", "b", "c");
+                }),
+                new Defect(Violation.SILENT_DROP, "no reply", room -> room.getRound("c").reply = null),
+                new Defect(Violation.ADDED_AFTER_REFUSAL, "late but ranked", room -> room.getRound("c").reply = "late"),
+                new Defect(Violation.RECEIPT_NOT_HONORED, "not ranked", room -> room.publishRuling("a", "b")),
+                new Defect(Violation.RECEIPT_NOT_HONORED, "another time", room -> room.getRound("c").reportedUs++),
+                new Defect(Violation.COUNTED_TWICE, "two entries", room -> room.publishRuling("a", "b", "b", "c")),
+                new Defect(Violation.IMPOSSIBLE_TIME_ACCEPTED, "448 ms within 427 ms", room -> {
+                    room.getRound("c").reportedUs = 448_000;
+                    room.publishRuling("a", "b", "c");
+                }),
+                new Defect(Violation.INVALID_ANSWER_ACCEPTED, "unknown player", room -> room.room.players.removeLast()),
+                new Defect(Violation.INVALID_ANSWER_ACCEPTED, "false start", room -> {
+                    room.getRound("a").reportedUs = 99_999;
+                    room.publishRuling("a", "b", "c");
+                }),
+                new Defect(
+                        Violation.INCONSISTENT_REPLY,
+                        "refusal after a receipt",
+                        room -> room.getRound("a").recordReply("late", START_AT)),
+                new Defect(Violation.MISSING_DELIVERY, "no ruling", room -> room.getRound("b").rulingReadAt = 0),
+                new Defect(Violation.MISSING_DELIVERY, "no prompt", room -> {
+                    room.getPlayer("c").rounds.clear();
+                    room.publishRuling("a", "b");
+                }),
+                new Defect(
+                        Violation.PROTOCOL_ERROR,
+                        "elapsed_us for a seated session",
+                        room -> room.getRound("b").elapsedUs = 1));
+    }
+
+    @Test
+    void correctHistoryPasses() {
+        Findings findings = checkHistory("");
+        assertThat(findings.hasFailure()).isFalse();
+        assertThat(findings.getCount("fiber", Counter.ELIGIBLE_ANSWERS)).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDefects")
+    void defectIsDetectedAsItsKindOnly(Defect defect) {
+        defect.mutation().accept(fixture);
+        Findings findings = checkHistory("");
+        assertThat(findings.violations).containsOnlyKeys(defect.expectedKind());
+        assertThat(findings.hasFailure()).isTrue();
+    }
+
+    @Test
+    void everyKindHasADefect() {
+        assertThat(listDefects()).extracting(Defect::expectedKind).contains(Violation.values());
+    }
+
+    @Test
+    void tieIsOrderedByHash() {
+        fixture.getRound("c").reportedUs = 300_000;
+        // The SHA-256 of room:1:b starts with 5e57, and that of room:1:c with d9f0.
+        fixture.publishRuling("a", "b", "c");
+        assertThat(checkHistory("").violations).isEmpty();
+        fixture.publishRuling("a", "c", "b");
+        assertThat(checkHistory("").violations).containsOnlyKeys(Violation.WRONG_ORDER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"550000, 0, 1", "550001, 0, 0", "450000, 100000, 1", "450000, 100001, 0", "0, 3000001, 0"})
+    void lateFastestAnswerIsAWrongWinnerOnlyIfEligible(long uplinkMicros, long injectedMicros, int expectedCount) {
+        fixture.getRound("a").reply = "late";
+        fixture.getRound("a").uplinkDelayUs = uplinkMicros;
+        fixture.getPlayer("a").interruptions.add(new Interruption(1, START_AT + 400_000, injectedMicros));
+        fixture.publishRuling("b", "c");
+        Findings findings = checkHistory("");
+        assertThat(findings.violations).isEmpty();
+        assertThat(findings.wrongWinnerCount).isEqualTo(expectedCount);
+        assertThat(findings.sumCounts(Counter.ELIGIBLE_REFUSED)).isEqualTo(expectedCount);
+        assertThat(findings.sumCounts(Counter.HONEST_REFUSED)).isEqualTo(1);
+    }
+
+    @Test
+    void unverifiedImpossibleTimeIsCountedSeparately() {
+        fixture.getRound("c").reportedUs = 590_000;
+        fixture.flags = List.of("unverified_round_trip");
+        fixture.publishRuling("a", "b", "c");
+        Findings findings = checkHistory("");
+        assertThat(findings.violations).isEmpty();
+        assertThat(findings.sumCounts(Counter.UNVERIFIED_ROUND_TRIP)).isEqualTo(3);
+    }
+
+    @Test
+    void acceptedAnswerPastAFallenCutoffMustBeUnranked() {
+        String buzzerMode = "'question': {'close_after': {'answer_count': 1, 'trailing_ms': 100}}";
+        fixture.cutoffMicros = 300_000;
+        fixture.publishRuling("a", "b");
+        assertThat(checkHistory(buzzerMode).violations).containsOnlyKeys(Violation.RECEIPT_NOT_HONORED);
+        fixture.getRound("c").status = "unranked";
+        assertThat(checkHistory(buzzerMode).hasFailure()).isFalse();
+    }
+
+    private Findings checkHistory(String workloadFields) {
+        Findings findings = new Findings();
+        HistoryChecker.checkRoom(
+                fixture.room, Workloads.createWorkload(workloadFields).question(), findings);
+        return findings;
+    }
+}

@@ -1,0 +1,87 @@
+package io.fairbuzz.loadtest.history;
+
+import io.fairbuzz.loadtest.workload.Draws.Honesty;
+import io.fairbuzz.protocol.host.RankingEntry;
+import io.fairbuzz.protocol.host.Ruling;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The correct history of one question. Prompts are read 5 ms after it is sent; players a, b and c react in 200, 300
+ * and 400 ms; a's link takes 450 ms each way and the others' 10 ms. The last answer, a's, is written at 1,105 ms, and
+ * every socket yields the ruling 7 ms later.
+ */
+public final class RoomFixture {
+    public static final long START_AT = 100_000_000;
+
+    public final RoomHistory room = new RoomHistory();
+    public final QuestionRecord question = new QuestionRecord();
+    public List<String> flags = List.of();
+    public long cutoffMicros = 600_000;
+
+    public RoomFixture() {
+        room.roomId = "room";
+        room.questions.add(question);
+        question.round = 1;
+        question.scheduledAt = START_AT;
+        question.sentAt = START_AT;
+        question.openedAt = START_AT + 4_000;
+        addPlayer("a", 200_000, 450_000);
+        addPlayer("b", 300_000, 10_000);
+        addPlayer("c", 400_000, 10_000);
+        publishRuling("a", "b", "c");
+    }
+
+    public PlayerRecord getPlayer(String playerId) {
+        return room.players.get(playerId.charAt(0) - 'a');
+    }
+
+    public RoundRecord getRound(String playerId) {
+        return getPlayer(playerId).getOrCreateRound(1);
+    }
+
+    /** Stores a ruling that ranks {@code playerIds} in the given order, and delivers it to every player. */
+    public void publishRuling(String... playerIds) {
+        List<RankingEntry> ranking = new ArrayList<>();
+        List<ServerMessage.TopEntry> top = new ArrayList<>();
+        for (String playerId : playerIds) {
+            long reactionMicros = getRound(playerId).reportedUs;
+            ranking.add(new RankingEntry(ranking.size() + 1, playerId, reactionMicros, null, null, flags));
+            top.add(new ServerMessage.TopEntry(ranking.size(), playerId, reactionMicros));
+        }
+        question.ruling = new Ruling("room", 1, cutoffMicros, playerIds[0], ranking.size(), "digest", ranking);
+        for (PlayerRecord player : room.players) {
+            RoundRecord record = player.getOrCreateRound(1);
+            int rank = List.of(playerIds).indexOf(player.playerId) + 1;
+            ServerMessage.Outcome outcome =
+                    new ServerMessage.Outcome(rank > 0 ? "ranked" : "no_answer", rank, record.reportedUs, null);
+            record.status = null;
+            record.recordRuling(
+                    new ServerMessage.Ruling(1, "digest", playerIds[0], top.size(), top, outcome),
+                    START_AT + 1_112_000,
+                    record.promptDelayUs);
+            record.rulingDeliveredAt = record.rulingReadAt + record.rulingDelayUs;
+        }
+    }
+
+    private void addPlayer(String playerId, long reactionMicros, long oneWayMicros) {
+        PlayerRecord player = new PlayerRecord();
+        player.playerId = playerId;
+        player.link = "fiber";
+        player.honesty = Honesty.HONEST;
+        player.initial = true;
+        player.welcomeReadAt = 1;
+        room.players.add(player);
+        RoundRecord record = player.getOrCreateRound(1);
+        record.promptReadAt = START_AT + 5_000;
+        record.promptDelayUs = oneWayMicros;
+        record.displayedAt = record.promptReadAt + oneWayMicros;
+        record.answered = true;
+        record.reportedUs = reactionMicros;
+        record.inputAt = record.displayedAt + reactionMicros;
+        record.uplinkDelayUs = oneWayMicros;
+        record.writtenAt = record.inputAt + oneWayMicros;
+        record.recordReply(RoundRecord.RECEIPT, record.writtenAt + 2_000);
+    }
+}

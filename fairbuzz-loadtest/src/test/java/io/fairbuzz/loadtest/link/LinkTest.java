@@ -1,0 +1,114 @@
+package io.fairbuzz.loadtest.link;
+
+import static io.fairbuzz.loadtest.workload.Workloads.createWorkload;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.client.player.Connection;
+import io.fairbuzz.client.player.EventLoopScheduler;
+import io.fairbuzz.client.player.Scheduler;
+import io.fairbuzz.loadtest.workload.Draws;
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.ServerMessage;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LinkTest implements Connection, Connection.Listener {
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final List<String> events = new ArrayList<>();
+    private long nowMillis;
+    private long oneWayMillis = 10;
+    private final Scheduler scheduler = new EventLoopScheduler(channel.eventLoop(), () -> nowMillis * 1000);
+
+    @Test
+    void connectionCostsTwoRoundTripsAndKeepsFramesInOrderWhenTheDelayFalls() {
+        DelayedConnection connection = openConnection();
+        oneWayMillis = 50;
+        connection.sendMessage(new ClientMessage.Pass(1));
+        oneWayMillis = 5;
+        connection.sendMessage(new ClientMessage.Pass(2));
+        connection.onMessage(new ServerMessage.Unknown("x"));
+        connection.close(1000);
+        advanceMillis(100);
+        assertThat(events)
+                .containsExactly(
+                        "40 open", "45 Unknown[type=x]", "90 Pass[question=1]", "91 Pass[question=2]", "91 close 1000");
+    }
+
+    @Test
+    void silentConnectionLosesFramesInFlightAndIsNeverClosed() {
+        DelayedConnection connection = openConnection();
+        connection.sendMessage(new ClientMessage.Pass(1));
+        connection.onMessage(new ServerMessage.Unknown("x"));
+        connection.goSilent();
+        connection.close(1000);
+        advanceMillis(100);
+        assertThat(events).containsExactly("40 open");
+    }
+
+    @Test
+    void handoffsCoverTheirShareOfPlayersInRoundOne() {
+        Draws draws = new Draws(createWorkload("""
+                'links': [{'name': 'mobile', 'share': 1, 'rtt_ms': 80,
+                           'handoff': {'mean_interval_ms': 18000, 'duration_ms': 2000, 'rtt_ms': 900}}]"""));
+        assertThat(LongStream.range(0, 10_000)
+                        .filter(key -> new PlayerLink(draws, key).getRttMicros(0) == 900_000)
+                        .count())
+                .isBetween(900L, 1100L);
+    }
+
+    @Test
+    void linkEventSetsTheRttForItsDuration() {
+        PlayerLink link = new PlayerLink(new Draws(createWorkload("""
+                'link_events': [{'round': 1, 'offset_ms': 100, 'link': 'fiber', 'share': 1, 'duration_ms': 50,
+                                 'rtt_ms': 600}]""")), 0);
+        assertThat(LongStream.of(99, 100, 149, 150).map(millis -> link.drawOneWayMicros(millis * 1000) / 1000))
+                .containsExactly(10L, 300L, 300L, 10L);
+    }
+
+    private DelayedConnection openConnection() {
+        channel.freezeTime();
+        DelayedConnection connection =
+                new DelayedConnector((_, _) -> this, scheduler, _ -> oneWayMillis * 1000).openConnection("a", this);
+        advanceMillis(20);
+        connection.onOpen();
+        advanceMillis(20);
+        return connection;
+    }
+
+    private void advanceMillis(int millis) {
+        for (int step = 0; step < millis; step++) {
+            nowMillis++;
+            channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
+            channel.runScheduledPendingTasks();
+        }
+    }
+
+    @Override
+    public void sendMessage(ClientMessage message) {
+        events.add(nowMillis + " " + message);
+    }
+
+    @Override
+    public void close(int closeCode) {
+        events.add(nowMillis + " close " + closeCode);
+    }
+
+    @Override
+    public void onOpen() {
+        events.add(nowMillis + " open");
+    }
+
+    @Override
+    public void onMessage(ServerMessage message) {
+        events.add(nowMillis + " " + message);
+    }
+
+    @Override
+    public void onClose(int closeCode) {
+        events.add(nowMillis + " closed by the server");
+    }
+}
