@@ -163,8 +163,10 @@ class StorageScaleIT {
                     roundTripMicros,
                     roundTripMicros - random.nextLong(5000),
                     roundTripMicros + random.nextLong(50_000),
+                    random.nextLong(70, 200),
                     1200,
                     0,
+                    random.nextLong(10),
                     false,
                     false,
                     false);
