@@ -57,8 +57,7 @@ final class SimulatedPlayer implements PlayerListener {
             room.handleRulingRead(round);
             progress.rulingCount().increment();
         });
-        this.connector = new DelayedConnector(
-                loop.getConnector(), loop, this::drawOneWayMicros, recorder);
+        this.connector = new DelayedConnector(loop.getConnector(), loop, this::drawOneWayMicros, recorder);
         this.ownClock = new DriftingClock(loop, RunClock.getTimeMicros(), traits.clockRate());
         SplittableRandom random = draws.createRandom(Draws.Purpose.SESSION, plan.key(), 0);
         ClientMessage.Join join =
@@ -226,7 +225,9 @@ final class SimulatedPlayer implements PlayerListener {
     /** The initial joins precede the measurement, so a stalled link must not postpone round 1. */
     private long drawOneWayMicros(long time) {
         long delayMicros = link.drawOneWayMicros(time - loop.getStartAt());
-        return (record.initial && record.welcomeReadAt == 0) ? Math.min(delayMicros, MAX_INITIAL_JOIN_DELAY_MICROS) : delayMicros;
+        return (record.initial && record.welcomeReadAt == 0)
+                ? Math.min(delayMicros, MAX_INITIAL_JOIN_DELAY_MICROS)
+                : delayMicros;
     }
 
     private Connection openConnection(String url, Connection.Listener listener) {

@@ -5,15 +5,11 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.fairbuzz.core.codec.Sha256;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Map;
-import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 
 /**
  * Hashes a JSON value regardless of whitespace, key order, string escapes and number notation. The hash is stored with
@@ -21,7 +17,7 @@ import java.util.regex.Pattern;
  */
 final class CanonicalJson {
     private static final int HASH_BYTES = 16;
-    private static final Pattern NUMBER = Pattern.compile("(-?)([0-9]+)(?:\\.([0-9]+))?(?:[eE]([-+]?[0-9]+))?");
+    private static final int MAX_EXPONENT_LENGTH = 18;
 
     private CanonicalJson() {}
 
@@ -66,10 +62,20 @@ final class CanonicalJson {
         return "s" + text.length() + ":" + text;
     }
 
-    /** Works on the digits, because JSON permits exponents that overflow {@link java.math.BigDecimal}. */
+    /**
+     * Works on the digits in linear time; {@link java.math.BigDecimal} is quadratic and overflows on large exponents. A
+     * number whose exponent exceeds {@code MAX_EXPONENT_LENGTH} characters is compared as text.
+     */
     private static String normalizeNumber(String number) {
-        MatchResult parts = NUMBER.matcher(number).results().findFirst().orElseThrow();
-        String digits = parts.group(2) + Objects.requireNonNullElse(parts.group(3), "");
+        int exponentIndex = Math.max(number.indexOf('e'), number.indexOf('E'));
+        String exponent = exponentIndex < 0 ? "0" : number.substring(exponentIndex + 1);
+        if (exponent.length() > MAX_EXPONENT_LENGTH) {
+            return number;
+        }
+        String sign = number.startsWith("-") ? "-" : "";
+        String mantissa = number.substring(sign.length(), exponentIndex < 0 ? number.length() : exponentIndex);
+        String digits = mantissa.replace(".", "");
+        int integerDigitCount = mantissa.contains(".") ? mantissa.indexOf('.') : digits.length();
         int start = 0;
         int end = digits.length();
         while (end > 0 && digits.charAt(end - 1) == '0') {
@@ -81,8 +87,6 @@ final class CanonicalJson {
         while (digits.charAt(start) == '0') {
             start++;
         }
-        BigInteger exponent = new BigInteger(Objects.requireNonNullElse(parts.group(4), "0"))
-                .add(BigInteger.valueOf(parts.end(2) - parts.start(2) - end));
-        return parts.group(1) + digits.substring(start, end) + "e" + exponent;
+        return sign + digits.substring(start, end) + "e" + (Long.parseLong(exponent) + integerDigitCount - end);
     }
 }
