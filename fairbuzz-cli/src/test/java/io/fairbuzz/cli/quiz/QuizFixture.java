@@ -1,0 +1,84 @@
+package io.fairbuzz.cli.quiz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.cli.launcher.LocalCluster;
+import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.client.host.HostClientOptions;
+import io.fairbuzz.client.host.HostResponse;
+import io.fairbuzz.protocol.cluster.ClusterManifest;
+import io.fairbuzz.protocol.host.QuestionBody;
+import io.fairbuzz.protocol.host.RoomSettings;
+import io.fairbuzz.protocol.host.Ruling;
+import io.fairbuzz.protocol.host.RulingVerifier;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three node processes for each test class, and a new room for each test. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Timeout(120)
+abstract class QuizFixture {
+    /** Closes only when every player has responded, and accepts an answer at once. */
+    static final QuestionBody QUESTION =
+            QuestionBody.of("?").withAnswerWindowMs(120_000).withMinReactionMs(0);
+
+    LocalCluster cluster;
+    ClusterManifest manifest;
+    HostClient host;
+    String roomId;
+
+    private final HttpClient httpClient = HttpClient.newHttpClient();
+
+    @BeforeAll
+    void startCluster(@TempDir Path directory) throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3));
+        manifest = cluster.getManifest();
+        host = new HostClient(HostClientOptions.of(
+                manifest.nodes().stream()
+                        .map(node -> URI.create(node.httpUrl()))
+                        .toList(),
+                manifest.apiKey()));
+    }
+
+    @BeforeEach
+    void createRoom() throws Exception {
+        roomId = host.createRoom(new RoomSettings(1_200, 30_000)).get();
+    }
+
+    @AfterAll
+    void stopCluster() {
+        httpClient.shutdownNow();
+        host.close();
+        cluster.close();
+    }
+
+    ScriptedConnection joinRoom(String playerId, int endpointIndex) throws Exception {
+        return joinRoom(playerId, endpointIndex, "first-session");
+    }
+
+    ScriptedConnection joinRoom(String playerId, int endpointIndex, String sessionId) throws Exception {
+        return ScriptedConnection.joinRoom(
+                httpClient, host.createTokens(roomId, List.of(playerId)).get().getFirst(), endpointIndex, sessionId);
+    }
+
+    /** Waits for the ruling, and checks it with the offline verifier. */
+    Ruling awaitRuling(int question) throws Exception {
+        Ruling ruling = host.awaitRuling(roomId, question).get();
+        assertThat(RulingVerifier.findDefect(List.of(ruling))).isEmpty();
+        return ruling;
+    }
+
+    CompletableFuture<HostResponse> callQuestionRoute(int firstNodeIndex, String method, String suffix, byte[] body) {
+        return host.sendWithRetry(firstNodeIndex, method, "/v1/rooms/" + roomId + "/questions/" + suffix, body);
+    }
+}
