@@ -71,7 +71,7 @@ export function createChart(ranking, winner) {
       createElement('span', { class: 'reaction' }),
       'Reaction',
       createElement('span', { class: 'delay' }),
-      'Network delay',
+      'Delivery delay',
     ),
   ];
 }

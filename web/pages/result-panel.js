@@ -43,7 +43,7 @@ export function showResult({ winner, ranking, ranked_count: rankedCount }) {
   else
     title.replaceChildren(
       createElement('bdi', {}, winner),
-      winningEntry ? ` wins in ${formatDuration(winningEntry.reaction_us)}` : ' wins',
+      winningEntry ? ` won in ${formatDuration(winningEntry.reaction_us)}` : ' won',
     );
 
   const detail = getElement('result-detail');

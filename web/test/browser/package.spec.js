@@ -90,7 +90,7 @@ test('the packed SDK plays behind nginx after an idle period of three proxy time
 function createNginxConfig(listenAddress, nodeAddresses) {
   return `daemon off; pid nginx.pid; events {}
     http {
-      access_log off;
+      access_log off; log_not_found off;
       types { text/html html; text/javascript js; }
       ${['client_body', 'proxy', 'fastcgi', 'uwsgi', 'scgi'].map((name) => `${name}_temp_path temp;`).join(' ')}
       proxy_read_timeout ${Math.round(IDLE_SECONDS / 3)}s;

@@ -34,7 +34,7 @@ test('a delayed player with the faster tap wins a round run from the host page',
 
   await expect(players[0].phone.outcome).toContainText('You won!');
   await expect(players[1].phone.outcome).toContainText(/Rank [2-4] of 4/);
-  await expect(page.getByRole('heading', { level: 1 })).toContainText('Mina (mobile) wins');
+  await expect(page.getByRole('heading', { level: 1 })).toContainText('Mina (mobile) won');
   await expect(page.getByRole('list', { name: 'Ranking' }).locator('bdi').first()).toHaveText('Mina (mobile)');
   await expect(page.getByRole('list', { name: 'Arrival order' }).locator('bdi').first()).toHaveText('Finn (fiber)');
   await checkLayout(page, 'host-page');
@@ -75,7 +75,7 @@ test('the fastest correct choice wins, and no frame reveals a solution or choice
     winner: 'bo',
     ranking: [{ choice: 'Sydney' }, { choice: 'Canberra' }],
   });
-  await expect(page.getByRole('heading', { level: 1 })).toContainText('bo wins');
+  await expect(page.getByRole('heading', { level: 1 })).toContainText('bo won');
 });
 
 test('markup and emoji in a prompt, choice or player ID stay text on every page', async ({

@@ -180,3 +180,20 @@ test('leave closes with code 1000 and does not reconnect', (context) => {
   browser.advanceTime(3000);
   assert.deepEqual([socket.clientCloseCode, player.state, browser.sockets.length], [1000, 'left', 1]);
 });
+
+test('reports an exception from the WebSocket constructor and joins the next endpoint', async (context) => {
+  const browser = new FakeBrowser(context);
+  const reportError = context.mock.fn();
+  const RestrictedWebSocket = class extends WebSocket {
+    /** @param {string} url */
+    constructor(url) {
+      if (url === ENDPOINTS[0]) throw new DOMException('insecure endpoint', 'SecurityError');
+      super(url);
+    }
+  };
+  Object.assign(globalThis, { reportError, WebSocket: RestrictedWebSocket });
+  joinRoom({ token: 'token', endpoints: ENDPOINTS });
+  await Promise.resolve();
+  assert.equal(browser.getLastSocket().url, ENDPOINTS[1]);
+  assert.equal(reportError.mock.callCount(), 1);
+});
