@@ -82,6 +82,11 @@ public final class BinaryWriter {
         return this;
     }
 
+    /** Reads the value that was written when the size was {@code offset}, without copying. */
+    public BinaryReader createReader(int offset) {
+        return new BinaryReader(bytes, offset);
+    }
+
     public int getSize() {
         return size;
     }

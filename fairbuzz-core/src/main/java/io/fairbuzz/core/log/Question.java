@@ -22,12 +22,12 @@ public final class Question implements Encodable {
     private final int number;
     private final QuestionSettings settings;
     private final @Nullable Set<String> correctChoices;
-    private final Map<String, Participant> participants;
+    private final Map<String, Participant> unanswered;
+    private final AnswerBuffer answered = new AnswerBuffer();
 
     /** In buzzer mode, the fastest qualifying reactions, slowest first. */
     private final PriorityQueue<Long> fastestReactions = new PriorityQueue<>(Comparator.reverseOrder());
 
-    private int answerCount;
     private int undecidedCount;
     private long cutoffMicros;
 
@@ -35,7 +35,7 @@ public final class Question implements Encodable {
         this.number = number;
         this.settings = settings;
         this.correctChoices = settings.correctChoices() == null ? null : new HashSet<>(settings.correctChoices());
-        this.participants = LinkedHashMap.newLinkedHashMap(initialParticipants.size());
+        this.unanswered = LinkedHashMap.newLinkedHashMap(initialParticipants.size());
         this.cutoffMicros = settings.answerWindowMicros();
         initialParticipants.forEach(this::putParticipant);
     }
@@ -51,12 +51,12 @@ public final class Question implements Encodable {
     }
 
     public Question copy() {
-        return new Question(number, settings, participants.values());
+        return new Question(number, settings, listParticipants());
     }
 
     /** Returns false, and changes nothing, if an answer of the player is already bound. */
     public boolean bindAnswer(String playerId, JudgedAnswer judged) {
-        Participant participant = participants.get(playerId);
+        Participant participant = findParticipant(playerId);
         if (participant != null && participant.judged() != null) {
             return false;
         }
@@ -69,7 +69,7 @@ public final class Question implements Encodable {
 
     /** Returns false, and changes nothing, unless the player is undecided. */
     public boolean bindPass(String playerId) {
-        Participant participant = participants.get(playerId);
+        Participant participant = unanswered.get(playerId);
         if (participant == null || !participant.isUndecided()) {
             return false;
         }
@@ -78,7 +78,7 @@ public final class Question implements Encodable {
     }
 
     public boolean isUndecided(String playerId) {
-        Participant participant = participants.get(playerId);
+        Participant participant = unanswered.get(playerId);
         return participant != null && participant.isUndecided();
     }
 
@@ -88,7 +88,8 @@ public final class Question implements Encodable {
     }
 
     public @Nullable Participant findParticipant(String playerId) {
-        return participants.get(playerId);
+        Participant participant = unanswered.get(playerId);
+        return participant != null ? participant : answered.findParticipant(playerId);
     }
 
     public int getNumber() {
@@ -101,7 +102,7 @@ public final class Question implements Encodable {
 
     /** Returns the number of bound answers, refused ones included. */
     public int getAnswerCount() {
-        return answerCount;
+        return answered.getCount();
     }
 
     public int getUndecidedCount() {
@@ -112,8 +113,11 @@ public final class Question implements Encodable {
         return cutoffMicros;
     }
 
-    Collection<Participant> getParticipants() {
-        return participants.values();
+    /** Returns a new list that starts with the accepted answers, by reaction time. */
+    List<Participant> listParticipants() {
+        List<Participant> participants = answered.listByReactionTime();
+        participants.addAll(unanswered.values());
+        return participants;
     }
 
     static Question read(BinaryReader reader) {
@@ -122,18 +126,20 @@ public final class Question implements Encodable {
 
     @Override
     public void write(BinaryWriter writer) {
-        writer.writeNumber(number).writeValue(settings).writeList(participants.values());
+        writer.writeNumber(number).writeValue(settings).writeList(listParticipants());
     }
 
     /** Requires that the replaced participant, if any, has no answer. */
     private void putParticipant(Participant participant) {
-        Participant replaced = participants.put(participant.playerId(), participant);
-        undecidedCount += (participant.isUndecided() ? 1 : 0) - (replaced != null && replaced.isUndecided() ? 1 : 0);
         JudgedAnswer judged = participant.judged();
+        Participant replaced = judged == null
+                ? unanswered.put(participant.playerId(), participant)
+                : unanswered.remove(participant.playerId());
+        undecidedCount += (participant.isUndecided() ? 1 : 0) - (replaced != null && replaced.isUndecided() ? 1 : 0);
         if (judged == null) {
             return;
         }
-        answerCount++;
+        answered.addParticipant(participant, judged);
         QuestionSettings.CloseAfter closeAfter = settings.closeAfter();
         if (closeAfter != null && judged.refusal() == null && isQualifying(judged.answer())) {
             fastestReactions.add(judged.answer().reactionMicros());

@@ -10,67 +10,32 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a question: a function of its bound answers alone. {@code results} starts with the ranked players, in rank order. */
 public record Ranking(SharedRuling shared, List<PlayerResult> results) {
     private static final String DIGEST_FORMAT = "fairbuzz-ruling-1";
 
-    /** An accepted answer within the cutoff. Its tie-breaking hash is computed only for a tie. */
-    private static final class Candidate implements Comparable<Candidate> {
-        final Participant participant;
-        final long reactionMicros;
-        private final String hashPrefix;
-        private byte @Nullable [] tieHash;
-
-        Candidate(Participant participant, long reactionMicros, String hashPrefix) {
-            this.participant = participant;
-            this.reactionMicros = reactionMicros;
-            this.hashPrefix = hashPrefix;
-        }
-
-        @Override
-        public int compareTo(Candidate other) {
-            int order = Long.compare(reactionMicros, other.reactionMicros);
-            return order != 0 ? order : Arrays.compareUnsigned(getTieHash(), other.getTieHash());
-        }
-
-        private byte[] getTieHash() {
-            if (tieHash == null) {
-                tieHash = Sha256.hashText(hashPrefix + participant.playerId());
-            }
-            return tieHash;
-        }
-    }
-
     public static Ranking rankAnswers(String roomId, Question question) {
-        String hashPrefix = roomId + ":" + question.getNumber() + ":";
-        List<Candidate> candidates = new ArrayList<>(question.getAnswerCount());
-        List<PlayerResult> unranked = new ArrayList<>();
-        for (Participant participant : question.getParticipants()) {
-            JudgedAnswer judged = participant.judged();
-            if (judged != null
-                    && judged.refusal() == null
-                    && judged.answer().reactionMicros() <= question.getCutoffMicros()) {
-                candidates.add(new Candidate(participant, judged.answer().reactionMicros(), hashPrefix));
-            } else {
-                unranked.add(createResult(question, participant, 0));
-            }
-        }
-        Collections.sort(candidates);
-
-        List<PlayerResult> results = new ArrayList<>(candidates.size() + unranked.size());
-        List<RankingEntry> entries = new ArrayList<>(candidates.size());
+        List<Participant> participants = question.listParticipants();
+        int rankedCount =
+                breakTies(participants, roomId + ":" + question.getNumber() + ":", question.getCutoffMicros());
+        List<PlayerResult> results = new ArrayList<>(participants.size());
+        List<RankingEntry> entries = new ArrayList<>(rankedCount);
         String winner = null;
-        for (Candidate candidate : candidates) {
-            PlayerResult result = createResult(question, candidate.participant, results.size() + 1);
+        for (Participant participant : participants.subList(0, rankedCount)) {
+            PlayerResult result = createResult(question, participant, results.size() + 1);
             results.add(result);
             entries.add(result.toRankingEntry());
             if (winner == null && !Boolean.FALSE.equals(result.correct())) {
                 winner = result.playerId();
             }
         }
-        results.addAll(unranked);
+        for (Participant participant : participants.subList(rankedCount, participants.size())) {
+            results.add(createResult(question, participant, 0));
+        }
         String digest = computeDigest(roomId, question, winner, entries);
         RulingSummary summary = new RulingSummary(
                 roomId, question.getNumber(), question.getCutoffMicros(), winner, entries.size(), digest);
@@ -78,6 +43,35 @@ public record Ranking(SharedRuling shared, List<PlayerResult> results) {
                 new SharedRuling(
                         summary, List.copyOf(entries.subList(0, Math.min(entries.size(), RulingSummary.TOP_COUNT)))),
                 results);
+    }
+
+    /** Sorts each run of equal reaction times within the cutoff by hash, and returns the number of ranked players. */
+    private static int breakTies(List<Participant> participants, String hashPrefix, long cutoffMicros) {
+        int start = 0;
+        while (getAcceptedReaction(participants, start) <= cutoffMicros) {
+            int end = start + 1;
+            while (getAcceptedReaction(participants, end) == getAcceptedReaction(participants, start)) {
+                end++;
+            }
+            if (end - start > 1) {
+                List<Participant> tied = participants.subList(start, end);
+                Map<byte[], Participant> byHash = new TreeMap<>(Arrays::compareUnsigned);
+                tied.forEach(
+                        participant -> byHash.put(Sha256.hashText(hashPrefix + participant.playerId()), participant));
+                Collections.copy(tied, List.copyOf(byHash.values()));
+            }
+            start = end;
+        }
+        return start;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} unless there is an accepted answer at {@code index}. */
+    private static long getAcceptedReaction(List<Participant> participants, int index) {
+        JudgedAnswer judged =
+                index < participants.size() ? participants.get(index).judged() : null;
+        return (judged == null || judged.refusal() != null)
+                ? Long.MAX_VALUE
+                : judged.answer().reactionMicros();
     }
 
     private static PlayerResult createResult(Question question, Participant participant, int rank) {

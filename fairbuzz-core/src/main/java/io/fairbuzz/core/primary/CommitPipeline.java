@@ -76,7 +76,7 @@ final class CommitPipeline {
 
     /** Runs {@code action} once every record proposed so far is committed, which may be now. */
     void runAfterCommit(Runnable action) {
-        if (appliedCount == proposedCount && callbacks.isEmpty()) {
+        if (isIdle()) {
             action.run();
         } else {
             callbacks.add(new Callback(proposedCount, _ -> action.run()));
@@ -101,6 +101,10 @@ final class CommitPipeline {
         while (!callbacks.isEmpty() && callbacks.element().recordCount() == appliedCount) {
             callbacks.remove().completion().complete(effective);
         }
+    }
+
+    boolean isIdle() {
+        return appliedCount == proposedCount && callbacks.isEmpty();
     }
 
     boolean isOverloaded() {

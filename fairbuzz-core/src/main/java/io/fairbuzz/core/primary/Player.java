@@ -152,7 +152,7 @@ final class Player {
     /** Also ends the wait of the open question if a disconnected player's deadline has passed. */
     boolean isReconnectOverdue(long serviceTime, long graceRestartedAt, boolean joinsBacklogged) {
         if (absence == Absence.DISCONNECTED
-                && context.wasInterruptedSince(context.readClock() - ShardReplica.TICK_MICROS)) {
+                && context.wasInterruptedSince(context.readClock() - PrimaryContext.TICK_MICROS)) {
             // The client's next endpoint may be the node that has stalled.
             absence = Absence.ORPHANED;
         }

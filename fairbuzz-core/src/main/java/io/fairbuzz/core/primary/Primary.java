@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 
 /** The decisions of one shard in one term. Everything here is volatile: the next primary rebuilds it from the log and the gateways' replay. */
 final class Primary {
+    private static final long IDLE_TICK_MICROS = 1_000_000;
+
     private final PrimaryContext context;
     private final HostCommands hostCommands;
     private final Map<Long, GatewayLink> links = new LinkedHashMap<>();
@@ -63,9 +65,9 @@ final class Primary {
         return true;
     }
 
-    void flush() {
+    long flush() {
         long now = context.readClock();
-        if (now - tickedAt >= ShardReplica.TICK_MICROS / 2) {
+        if (now - tickedAt >= PrimaryContext.TICK_MICROS / 2) {
             tickedAt = now;
             checkLinks();
             context.absences.expireTimers(context.environment.isAcceptingPlayers());
@@ -75,6 +77,10 @@ final class Primary {
             link.flush();
         }
         context.pipeline.flush(now);
+        boolean idle = links.isEmpty() && context.rooms.isEmpty() && context.pipeline.isIdle();
+        long intervalMicros = idle ? IDLE_TICK_MICROS : PrimaryContext.TICK_MICROS;
+        context.serviceClock.setTickInterval(intervalMicros);
+        return intervalMicros;
     }
 
     void stop() {

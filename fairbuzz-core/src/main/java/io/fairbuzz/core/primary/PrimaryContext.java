@@ -11,6 +11,9 @@ import java.util.Set;
 
 /** What the parts of one {@link Primary} share. */
 final class PrimaryContext {
+    /** The longest time between two flushes of a primary that has work. */
+    static final long TICK_MICROS = 20_000;
+
     /** After a failover or a long pause, joins queued on other links get this long to overtake an expiry. */
     private static final long SETTLE_MICROS = 300_000;
 
@@ -41,7 +44,7 @@ final class PrimaryContext {
         this.pipeline = new CommitPipeline(environment, term);
         this.interruptedAt = environment.readClock();
         this.settledAt = interruptedAt + SETTLE_MICROS;
-        this.serviceClock = new ServiceClock(interruptedAt, ShardReplica.TICK_MICROS);
+        this.serviceClock = new ServiceClock(interruptedAt, TICK_MICROS);
         this.absences = new AbsenceTimers(serviceClock);
     }
 

@@ -10,12 +10,14 @@ import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
-import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.timing.ReactionBounds;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -238,15 +240,19 @@ final class Round {
     private void sendRulings(Ranking ranking) {
         FanOut<PrimaryMessage.RulingRecipient> fanOut =
                 new FanOut<>(recipients -> new PrimaryMessage.Ruling(ranking.shared(), recipients));
-        for (PlayerResult result : ranking.results()) {
-            Player player = room.players.get(result.playerId());
-            if (player == null) {
+        // Players are visited in join order, which is close to their order in memory.
+        Map<String, PlayerOutcome> outcomes =
+                HashMap.newHashMap(ranking.results().size());
+        ranking.results().forEach(result -> outcomes.put(result.playerId(), result.toOutcome()));
+        for (Player player : room.players.values()) {
+            PlayerOutcome outcome = outcomes.get(player.id);
+            if (outcome == null) {
                 continue;
             }
             for (Attachment attachment : player.attachments) {
                 if (attachment.welcomed) {
                     fanOut.addRecipient(
-                            attachment.link, new PrimaryMessage.RulingRecipient(attachment.handle, result.toOutcome()));
+                            attachment.link, new PrimaryMessage.RulingRecipient(attachment.handle, outcome));
                 }
             }
         }

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * and calls {@link #flush} after each group of inputs.
  */
 public final class ShardReplica {
-    /** A primary needs a {@link #flush} at least this often. */
-    public static final long TICK_MICROS = 20_000;
 
     private final ReplicaEnvironment environment;
     private final ShardState state;
@@ -75,10 +73,6 @@ public final class ShardReplica {
         }
     }
 
-    public boolean isLeading() {
-        return primary != null;
-    }
-
     public void receivePacket(String fromNodeId, long gatewayId, GatewayPacket packet) {
         switch (packet) {
             case GatewayPacket.Probe _ ->
@@ -106,11 +100,9 @@ public final class ShardReplica {
         return primary != null;
     }
 
-    /** Runs the due timers, sends the queued messages and proposes the queued records. */
-    public void flush() {
-        if (primary != null) {
-            primary.flush();
-        }
+    /** Runs the due timers, sends the queued messages, proposes the queued records, and returns the microseconds until the next call is due. */
+    public long flush() {
+        return primary == null ? Long.MAX_VALUE : primary.flush();
     }
 
     public ShardState getState() {

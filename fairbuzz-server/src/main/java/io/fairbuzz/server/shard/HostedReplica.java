@@ -185,10 +185,10 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
     }
 
     private long finishTaskGroup() {
-        replica.flush();
+        long intervalMicros = replica.flush();
         ShardState state = replica.getState();
         longPolls.wakePolls(state);
         activity = new ShardHost.Activity(state.getSeatCount(), state.getOpenQuestionCount());
-        return replica.isLeading() ? ShardReplica.TICK_MICROS : Long.MAX_VALUE;
+        return intervalMicros;
     }
 }
