@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -66,23 +68,31 @@ final class WorkerCommand implements Callable<Integer> {
         if (!isChild) {
             return runChildProcess(workload);
         }
-        ProcessHandle.current()
-                .parent()
-                .ifPresent(parent ->
-                        parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1)));
+        BlockingQueue<String> parentLines = followParent();
         WorkerRunner runner = new WorkerRunner(
                 new WorkerOptions(
                         workload, options.readCluster(), workerIndex, output.workerCount(), roomIds, threadCount),
                 output.path());
         if (startEpochSeconds == null) {
-            runner.runCoordinated(
-                    new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)), System.out::println);
+            runner.runCoordinated(parentLines, System.out::println);
             return 0;
         }
         Findings findings = runner.runStandalone(Instant.ofEpochSecond(startEpochSeconds), System.out::println);
         findings.examples.forEach((kind, texts) -> System.out.println(kind + ": " + texts.getFirst()));
         System.out.println("Worker " + workerIndex + (findings.hasFailure() ? " FAILED" : " PASSED"));
         return findings.hasFailure() ? 1 : 0;
+    }
+
+    /** Returns the lines of the standard input. Halts the JVM at its end, which means that the parent has exited. */
+    private static BlockingQueue<String> followParent() {
+        BlockingQueue<String> lines = new ArrayBlockingQueue<>(2);
+        Thread.ofPlatform().daemon().name("parent-input").start(() -> {
+            new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+                    .lines()
+                    .forEach(lines::add);
+            Runtime.getRuntime().halt(1);
+        });
+        return lines;
     }
 
     private void validateOptions(Workload workload, int workerCount) {
@@ -108,6 +118,7 @@ final class WorkerCommand implements Callable<Integer> {
         arguments.add("--start-time=" + WorkloadOptions.requireOption(startEpochSeconds, "--start-time"));
         return new ProcessBuilder(options.buildWorkerCommand(workload, List.of(), arguments))
                 .inheritIO()
+                .redirectInput(ProcessBuilder.Redirect.PIPE)
                 .start()
                 .waitFor();
     }

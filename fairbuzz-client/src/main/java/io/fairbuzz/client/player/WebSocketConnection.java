@@ -15,16 +15,11 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.util.ReferenceCountUtil;
-import java.io.IOException;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /** One WebSocket. Use it only on the event loop of its {@link WebSocketConnector}. */
 public final class WebSocketConnection extends ChannelInboundHandlerAdapter implements Connection {
-    private static final Logger LOGGER = LoggerFactory.getLogger(WebSocketConnection.class);
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
     private final WebSocketConnector connector;
@@ -125,8 +120,7 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
     }
 
     void handleFailure(Throwable cause) {
-        LOGGER.atLevel(cause instanceof IOException ? Level.DEBUG : Level.WARN)
-                .log("player connection failed: {}", cause.toString());
+        connector.logFailure(cause);
         reportClose(ABNORMAL_CLOSURE);
     }
 

@@ -21,16 +21,20 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
 import java.net.URI;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Opens {@code ws} and {@code wss} connections on one event loop. Configure it before the first connection. */
 public final class WebSocketConnector implements Connector {
     /** The name of the pipeline's last handler, which reads and writes {@code TextWebSocketFrame}s. */
     public static final String HANDLER_NAME = "player";
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(WebSocketConnector.class);
     private static final int MAX_HANDSHAKE_BYTES = 16_384;
 
     /** Decodes the payload in the first {@code length} bytes of {@code bytes}, which are reused after the call. */
@@ -46,6 +50,7 @@ public final class WebSocketConnector implements Connector {
     private MessageDecoder decoder = (bytes, length) -> ServerMessageCodec.decode(bytes, 0, length);
     private BiConsumer<URI, ChannelPipeline> pipelineCustomizer = (endpoint, pipeline) -> {};
     private @Nullable SslContext sslContext;
+    private String lastWarning = "";
 
     /** {@code eventLoop} must use epoll if that is available, and otherwise NIO. */
     public WebSocketConnector(EventLoop eventLoop) {
@@ -98,6 +103,21 @@ public final class WebSocketConnector implements Connector {
             }
         });
         return connection;
+    }
+
+    /** An I/O error is routine. Another failure, such as the open-file limit, is a warning unless it repeats the last. */
+    void logFailure(Throwable failure) {
+        Throwable cause = failure;
+        while (cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        String description = cause.toString();
+        if (failure instanceof IOException || description.equals(lastWarning)) {
+            LOGGER.debug("A player connection failed: {}", description);
+        } else {
+            lastWarning = description;
+            LOGGER.warn("A player connection failed: {}", description);
+        }
     }
 
     void customizePipeline(URI endpoint, ChannelPipeline pipeline) {

@@ -119,7 +119,10 @@ final class Worker implements AutoCloseable {
     /** Returns whether every initial player was welcomed by {@code deadlineAt}. The others keep trying. */
     boolean joinPlayers(long deadlineAt) throws InterruptedException {
         loops.forEach(PlayerLoop::joinInitialPlayers);
-        return waitUntil(() -> matchAllPlayers(SimulatedPlayer::hasJoinedIfInitial), deadlineAt);
+        boolean joined = waitUntil(() -> matchAllPlayers(SimulatedPlayer::hasJoinedIfInitial), deadlineAt);
+        // Moves the players and their sockets to the old generation, so that no collection copies them in a round.
+        System.gc();
+        return joined;
     }
 
     /** Returns when the players have received everything that they expect, or 60 s after they should have. */

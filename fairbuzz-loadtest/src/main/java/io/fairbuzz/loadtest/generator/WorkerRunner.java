@@ -6,12 +6,11 @@ import io.fairbuzz.loadtest.check.Findings;
 import io.fairbuzz.loadtest.generator.WorkerMessage.Phase;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import io.fairbuzz.protocol.host.HostJson;
-import java.io.BufferedReader;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +49,8 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
     }
 
     /** Plays under a {@link Coordinator}, which writes {@code input} and reads {@code output}. */
-    public void runCoordinated(BufferedReader input, Consumer<String> output) throws IOException, InterruptedException {
+    public void runCoordinated(BlockingQueue<String> input, Consumer<String> output)
+            throws IOException, InterruptedException {
         Consumer<WorkerMessage> sender = message -> output.accept(new String(HostJson.encode(message), UTF_8));
         WarmUp.warmUpJit(options);
         // Round 0 triggers nothing. It loads the classes on the path of the trigger, at both ends.
@@ -73,11 +73,11 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
             }
             statusSender.run();
             sender.accept(new WorkerMessage.PhaseEnd(Phase.JOIN));
-            long startAt = Long.parseLong(readLine(input));
+            long startAt = Long.parseLong(input.take());
             worker.playRounds(startAt);
             statusSender.run();
             sender.accept(new WorkerMessage.PhaseEnd(Phase.PLAY));
-            readLine(input);
+            input.take();
             writeResults(worker, startAt);
             sender.accept(new WorkerMessage.PhaseEnd(Phase.CHECK));
         }
@@ -87,13 +87,5 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
         return new OutputDirectory(outputDirectory, options.workload(), options.workerCount())
                 .writeWorkerResults(options.workerIndex(), startAt, worker.collectHistory())
                 .findings;
-    }
-
-    private static String readLine(BufferedReader input) throws IOException {
-        String line = input.readLine();
-        if (line == null) {
-            throw new EOFException("the coordinator has exited");
-        }
-        return line;
     }
 }

@@ -23,9 +23,10 @@ public final class WorkerSizing {
                 : Integer.MAX_VALUE;
     }
 
-    /** Leaves a fifth of the open-file limit unused. Faults cause hedging, and a disconnect leaves a socket open. */
+    /** Leaves a fifth of the open-file limit unused. Players hedge under overload and faults, and a disconnect
+     * leaves a socket open. */
     public static int computeWorkerCount(Workload workload) {
-        double socketsPerPlayer = (workload.faults().isEmpty() ? 1 : PlayerProtocol.MAX_CONNECTIONS_PER_SESSION)
+        double socketsPerPlayer = (workload.faults().isEmpty() ? 2 : PlayerProtocol.MAX_CONNECTIONS_PER_SESSION)
                 + workload.linkEvents().stream()
                         .filter(Workload.LinkEvent::disconnect)
                         .mapToDouble(event -> event.share()
