@@ -104,7 +104,7 @@ public final class Node implements AutoCloseable {
         PrometheusMeterRegistry meters =
                 addComponent(new NodeMetrics(config.dataDirectory())).getRegistry();
 
-        MapCache cluster = new MapCache(clusterConfig.firstShardId());
+        MapCache cluster = new MapCache(clusterConfig.firstShardId(), clusterConfig.fallbackUrls());
         PeerAddresses addresses = new PeerAddresses(cluster, clusterConfig.seeds(), peerRoutes);
         NettyNodeTransport transport =
                 addComponent(new NettyNodeTransport(loadCredentials(), addresses, config.peerSourceAddress(), meters));

@@ -1,5 +1,6 @@
 package io.fairbuzz.cli.cluster;
 
+import io.fairbuzz.client.host.HostApiException;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.client.host.HostResponse;
@@ -58,7 +59,11 @@ public final class AdminClient implements AutoCloseable {
                     .body();
         } catch (CompletionException exception) {
             Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
-            throw new IOException(cause.getMessage(), cause);
+            throw new IOException(
+                    cause instanceof HostApiException refusal
+                            ? refusal.getProblem().detail()
+                            : cause.getMessage(),
+                    cause);
         }
     }
 }

@@ -102,7 +102,7 @@ public final class LocalCluster implements AutoCloseable {
     public List<String> addNodes(int count) throws IOException, InterruptedException {
         List<LocalNode> addedNodes = startNewNodes(count);
         for (LocalNode node : addedNodes) {
-            node.waitUntilReady(READY_TIMEOUT, addedNodes);
+            node.waitUntilReady(READY_TIMEOUT, addedNodes, directory.readApiKey());
         }
         getManifest().writeFile(getManifestFile());
         return addedNodes.stream().map(LocalNode::getNodeId).toList();
@@ -144,7 +144,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits for 200 from the node's {@code /readyz}. */
     public void waitUntilReady(String nodeId) throws IOException, InterruptedException {
-        getNode(nodeId).waitUntilReady(READY_TIMEOUT, List.of(getNode(nodeId)));
+        getNode(nodeId).waitUntilReady(READY_TIMEOUT, List.of(getNode(nodeId)), directory.readApiKey());
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.fairbuzz.cli.launcher;
 
+import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
+import io.fairbuzz.protocol.cluster.ClusterStatus;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -11,10 +13,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process. The cluster directory holds {@code ID.properties}, {@code ID/node.log} and {@code ID/data}. */
 final class LocalNode {
     private static final int LOG_TAIL_LINE_COUNT = 15;
+    private static final int ATTEMPTS_PER_STATUS_REQUEST = 20;
     private static final int PROBE_TIMEOUT_MILLIS = 2000;
 
     private final NodeSlot slot;
@@ -73,10 +77,14 @@ final class LocalNode {
         return new ClusterManifest.NodeEntry(getNodeId(), process.pid(), getHttpUrl(), dataDirectory, command);
     }
 
-    /** Fails as soon as one of {@code requiredNodes} has exited. */
-    void waitUntilReady(Duration timeout, List<LocalNode> requiredNodes) throws IOException, InterruptedException {
+    /** Also returns for a draining node, which is never ready. Fails once one of {@code requiredNodes} has exited. */
+    void waitUntilReady(Duration timeout, List<LocalNode> requiredNodes, String apiKey)
+            throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (!isReady()) {
+        for (int attempt = 1; fetchBody("/readyz", apiKey) == null; attempt++) {
+            if (attempt % ATTEMPTS_PER_STATUS_REQUEST == 0 && isDraining(apiKey)) {
+                return;
+            }
             for (LocalNode node : requiredNodes) {
                 if (!node.process.isAlive()) {
                     throw node.createFailure("exited with code " + node.process.exitValue());
@@ -106,15 +114,27 @@ final class LocalNode {
         return "http://" + NodeSlot.HOST + ":" + slot.getClientPort();
     }
 
-    private boolean isReady() throws IOException {
+    private boolean isDraining(String apiKey) throws IOException {
+        byte[] body = fetchBody("/v1/cluster", apiKey);
+        return body != null
+                && ClusterJson.decodeValue(body, ClusterStatus.class).nodes().stream()
+                        .anyMatch(node -> node.nodeId().equals(getNodeId())
+                                && node.state().startsWith("drain"));
+    }
+
+    /** Returns null unless the node responds with 200. */
+    private byte @Nullable [] fetchBody(String path, String apiKey) throws IOException {
         HttpURLConnection connection =
-                (HttpURLConnection) URI.create(getHttpUrl() + "/readyz").toURL().openConnection(Proxy.NO_PROXY);
+                (HttpURLConnection) URI.create(getHttpUrl() + path).toURL().openConnection(Proxy.NO_PROXY);
+        connection.setRequestProperty("Authorization", "Bearer " + apiKey);
         connection.setConnectTimeout(PROBE_TIMEOUT_MILLIS);
         connection.setReadTimeout(PROBE_TIMEOUT_MILLIS);
         try {
-            return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+            return connection.getResponseCode() == HttpURLConnection.HTTP_OK
+                    ? connection.getInputStream().readAllBytes()
+                    : null;
         } catch (IOException notListening) {
-            return false;
+            return null;
         } finally {
             connection.disconnect();
         }

@@ -51,7 +51,10 @@ public final class EndpointSelector {
         return cluster.getReplicas(RoomIds.parseShard(roomId));
     }
 
-    /** Appends every replica, then other members up to the minimum count. Unavailable nodes move to the end. */
+    /**
+     * Appends every replica, other members up to the minimum count, and the cluster's fallback endpoints. Unavailable
+     * nodes appear only to reach that count, and then last.
+     */
     private List<String> addFallbacks(List<String> preferredNodeIds, List<String> replicas, long rotation) {
         List<String> otherReplicas = new ArrayList<>(replicas);
         otherReplicas.removeAll(preferredNodeIds);
@@ -61,7 +64,7 @@ public final class EndpointSelector {
         otherReplicas.forEach(nodeId -> candidates.addMember(cluster.findMember(nodeId)));
         candidates.addUpToMinimum(cluster.getAvailableMembers(), rotation);
         candidates.addUpToMinimum(cluster.getMembers(), rotation);
-        return candidates.getUrls();
+        return candidates.getUrls(cluster.getFallbackEndpoints());
     }
 
     private static Member getCyclic(List<Member> members, long index) {
@@ -85,8 +88,11 @@ public final class EndpointSelector {
             }
         }
 
-        List<String> getUrls() {
-            availableUrls.addAll(unavailableUrls);
+        List<String> getUrls(List<String> fallbackUrls) {
+            if (availableUrls.size() < MIN_ENDPOINT_COUNT) {
+                availableUrls.addAll(unavailableUrls);
+            }
+            availableUrls.addAll(fallbackUrls);
             return List.copyOf(availableUrls);
         }
     }

@@ -24,6 +24,9 @@ final class ClusterMap {
     final List<Member> availableMembers;
     final List<Integer> shardIds;
     final List<Integer> shardIdsForNewRooms;
+    /** The WebSocket URLs of the available control members. */
+    final List<String> controlEndpoints;
+
     private final Map<String, Member> membersById;
     private final Map<Integer, Assignment> assignmentsByShard;
 
@@ -44,6 +47,11 @@ final class ClusterMap {
                 .filter(shard -> shard != Assignment.CONTROL_GROUP)
                 .toList();
         this.shardIdsForNewRooms = selectShardsForNewRooms();
+        List<String> controlNodeIds = getHosts(Assignment.CONTROL_GROUP);
+        this.controlEndpoints = availableMembers.stream()
+                .filter(member -> controlNodeIds.contains(member.nodeId()))
+                .map(Member::getPlayUrl)
+                .toList();
     }
 
     /** Returns the map after {@code changes}, each of which is a whole map or is based on the version before it. */

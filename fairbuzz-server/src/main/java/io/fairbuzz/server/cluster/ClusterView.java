@@ -29,6 +29,11 @@ public interface ClusterView {
     @Nullable
     Member findMember(String nodeId);
 
+    /** Returns the WebSocket URLs that end every endpoint list, because they are expected to outlast its nodes. */
+    default List<String> getFallbackEndpoints() {
+        return List.of();
+    }
+
     /** Calls {@code listener}, which must not block, after each change. */
     void addChangeListener(Runnable listener);
 }

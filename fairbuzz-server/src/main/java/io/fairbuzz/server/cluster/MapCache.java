@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.config.ClusterConfig;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,11 +18,14 @@ public final class MapCache implements ClusterView {
     private final Deque<MapChange> recentChanges = new ArrayDeque<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final int firstShardId;
+    private final List<String> configuredFallbackEndpoints;
     private volatile ClusterMap map = ClusterMap.EMPTY;
 
-    /** Every shard below {@code firstShardId} belongs to the cluster from which this one was restored. */
-    public MapCache(int firstShardId) {
+    /** See {@link ClusterConfig} for the parameters. */
+    public MapCache(int firstShardId, List<String> fallbackUrls) {
         this.firstShardId = firstShardId;
+        this.configuredFallbackEndpoints =
+                fallbackUrls.stream().map(Member::toPlayUrl).toList();
     }
 
     ClusterMap getMap() {
@@ -106,6 +110,11 @@ public final class MapCache implements ClusterView {
     @Override
     public @Nullable Member findMember(String nodeId) {
         return map.findMember(nodeId);
+    }
+
+    @Override
+    public List<String> getFallbackEndpoints() {
+        return configuredFallbackEndpoints.isEmpty() ? map.controlEndpoints : configuredFallbackEndpoints;
     }
 
     @Override

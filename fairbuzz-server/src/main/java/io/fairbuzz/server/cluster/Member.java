@@ -26,6 +26,10 @@ public record Member(
 
     /** Returns the WebSocket endpoint for players. */
     public String getPlayUrl() {
+        return toPlayUrl(httpUrl);
+    }
+
+    static String toPlayUrl(String httpUrl) {
         return "ws" + httpUrl.substring("http".length()) + "/v1/play";
     }
 

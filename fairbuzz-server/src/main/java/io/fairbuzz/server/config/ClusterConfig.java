@@ -10,8 +10,9 @@ import java.util.List;
  * @param seeds nodes from which a starting node fetches the cluster map
  * @param initialNodeCount the first shards are placed once this many nodes have registered
  * @param readOnlyShardIds restored shards, placed on the founders, which take no new rooms
- * @param firstShardId the lowest ID of a shard that this cluster creates
+ * @param firstShardId the lowest ID of a shard that this cluster creates; lower IDs predate a restore
  * @param rebuildDelay how long a node is down before its replicas are rebuilt elsewhere
+ * @param fallbackUrls base URLs that end every endpoint list; empty selects those of the control members
  */
 public record ClusterConfig(
         List<String> founders,
@@ -20,7 +21,8 @@ public record ClusterConfig(
         int initialNodeCount,
         List<Integer> readOnlyShardIds,
         int firstShardId,
-        Duration rebuildDelay) {
+        Duration rebuildDelay,
+        List<String> fallbackUrls) {
     public static final int MAX_NODE_COUNT = 4096;
     /** A room ID holds at most 9 digits of its shard ID. */
     private static final int MAX_FIRST_SHARD_ID = 999_000_000;
@@ -53,7 +55,8 @@ public record ClusterConfig(
                 settings.getInt("cluster.initial_node_count", founders.size(), founders.size(), MAX_NODE_COUNT),
                 readOnlyShardIds,
                 firstShardId,
-                Duration.ofMillis(settings.getInt("cluster.rebuild_delay_ms", 60_000, 1000, 86_400_000)));
+                Duration.ofMillis(settings.getInt("cluster.rebuild_delay_ms", 60_000, 1000, 86_400_000)),
+                settings.getList("cluster.fallback_urls", NodeConfig::parseBaseUrl));
     }
 
     private static int parseReplicationFactor(String text) {

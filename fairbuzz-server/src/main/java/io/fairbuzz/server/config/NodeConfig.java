@@ -69,7 +69,7 @@ public record NodeConfig(
         return text;
     }
 
-    private static String parseBaseUrl(String text) {
+    static String parseBaseUrl(String text) {
         URI url = URI.create(text);
         if (!text.matches("https?://[^?#]+") || url.getHost() == null) {
             throw new IllegalArgumentException("expected an http:// or https:// URL without a query");

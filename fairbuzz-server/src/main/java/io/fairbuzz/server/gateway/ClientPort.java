@@ -57,7 +57,7 @@ public final class ClientPort implements AutoCloseable {
         return server.getPlayerConnectionCount();
     }
 
-    /** While {@code draining}, new players, and connected players between questions, get close code 4002. */
+    /** While {@code draining}, players get new endpoints and close code 4002 between questions. Joins still succeed. */
     public void setDraining(boolean draining) {
         drivers.forEach(driver -> driver.setDraining(draining));
     }

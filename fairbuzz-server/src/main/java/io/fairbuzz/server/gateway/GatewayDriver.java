@@ -77,10 +77,7 @@ final class GatewayDriver implements PlayerService {
             channel.close(CloseCodes.INVALID_TOKEN, "the token is invalid or expired");
             return null;
         }
-        if (draining) {
-            channel.close(CloseCodes.TRY_NEXT_ENDPOINT, DRAINING_REASON);
-            return null;
-        }
+
         JoinedPlayer player = new JoinedPlayer(this, gateway, channel, identity, join.sessionId());
         players.add(player);
         return player;

@@ -21,6 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class JoinedPlayer implements PlayerListener, PlayerConnection {
     private static final Map<Enum<?>, String> WIRE_NAMES = new ConcurrentHashMap<>();
 
+    /** Lets the open prompt and a resent answer follow the welcome before a draining node redirects the player. */
+    private static final long MIN_CONNECTION_MICROS = 2_000_000;
+
     private final GatewayDriver driver;
     private final PlayerChannel channel;
     private final PlayerIdentity identity;
@@ -28,6 +31,8 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
 
     /** The question whose prompt was sent and whose ruling is outstanding, or 0. */
     private int openQuestion;
+
+    private long earliestRedirectMicros = Long.MAX_VALUE;
 
     JoinedPlayer(
             GatewayDriver driver, Gateway gateway, PlayerChannel channel, PlayerIdentity identity, String sessionId) {
@@ -37,12 +42,17 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
         this.session = gateway.joinPlayer(this, identity.roomId(), identity.playerId(), sessionId);
     }
 
-    /** Sends the player to the next endpoint unless a question is open, and returns whether it did. */
+    /**
+     * Sends the player to the next endpoint unless a question is open, and returns whether it did. A second welcome
+     * replaces the client's endpoints, all of which may be draining too.
+     */
     boolean tryRedirect() {
-        if (openQuestion == 0) {
-            channel.close(CloseCodes.TRY_NEXT_ENDPOINT, GatewayDriver.DRAINING_REASON);
+        if (openQuestion != 0 || GatewayEventLoop.getNowMicros() < earliestRedirectMicros) {
+            return false;
         }
-        return openQuestion == 0;
+        sendWelcome();
+        channel.close(CloseCodes.TRY_NEXT_ENDPOINT, GatewayDriver.DRAINING_REASON);
+        return true;
     }
 
     @Override
@@ -72,6 +82,7 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
 
     @Override
     public void sendWelcome() {
+        earliestRedirectMicros = GatewayEventLoop.getNowMicros() + MIN_CONNECTION_MICROS;
         channel.sendMessage(
                 new ServerMessage.Welcome(identity.roomId(), identity.playerId(), driver.getEndpoints(identity)));
     }

@@ -47,8 +47,19 @@ class MapCacheTest {
         assertThatThrownBy(() -> MapFile.readSnapshot(directory)).hasMessageContaining(MapFile.NAME);
     }
 
+    @Test
+    void fallbackEndpointsAreTheConfiguredUrlsOrElseTheControlMembers() {
+        MapCache cache = new MapCache(0, List.of());
+        cache.acceptChanges(List.of(PlannerFixture.formCluster(5).map.toSnapshot()));
+
+        assertThat(cache.getFallbackEndpoints())
+                .containsExactly("ws://n1/v1/play", "ws://n2/v1/play", "ws://n3/v1/play");
+        assertThat(new MapCache(0, List.of("https://quiz.example")).getFallbackEndpoints())
+                .containsExactly("wss://quiz.example/v1/play");
+    }
+
     private static MapCache createCache(int version) {
-        MapCache cache = new MapCache(0);
+        MapCache cache = new MapCache(0, List.of());
         cache.acceptChanges(IntStream.rangeClosed(1, version)
                 .mapToObj(next -> createChange("a", next))
                 .toList());

@@ -36,7 +36,8 @@ final class PlannerFixture {
                 initialNodeCount,
                 readOnlyShardIds,
                 readOnlyShardIds.isEmpty() ? 0 : 100,
-                Duration.ofSeconds(REBUILD_DELAY_SECONDS));
+                Duration.ofSeconds(REBUILD_DELAY_SECONDS),
+                List.of());
         random = new SplittableRandom(seed);
         replaceControlLeader();
     }
