@@ -45,10 +45,11 @@ public record Ranking(SharedRuling shared, List<PlayerResult> results) {
                 results);
     }
 
-    /** Sorts each run of equal reaction times within the cutoff by hash, and returns the number of ranked players. */
+    /** Sorts each run of equal accepted reaction times by hash, and returns how many are within the cutoff. */
     private static int breakTies(List<Participant> participants, String hashPrefix, long cutoffMicros) {
         int start = 0;
-        while (getAcceptedReaction(participants, start) <= cutoffMicros) {
+        int rankedCount = 0;
+        while (getAcceptedReaction(participants, start) != Long.MAX_VALUE) {
             int end = start + 1;
             while (getAcceptedReaction(participants, end) == getAcceptedReaction(participants, start)) {
                 end++;
@@ -60,9 +61,12 @@ public record Ranking(SharedRuling shared, List<PlayerResult> results) {
                         participant -> byHash.put(Sha256.hashText(hashPrefix + participant.playerId()), participant));
                 Collections.copy(tied, List.copyOf(byHash.values()));
             }
+            if (getAcceptedReaction(participants, start) <= cutoffMicros) {
+                rankedCount = end;
+            }
             start = end;
         }
-        return start;
+        return rankedCount;
     }
 
     /** Returns {@link Long#MAX_VALUE} unless there is an accepted answer at {@code index}. */
