@@ -1,5 +1,6 @@
 package io.fairbuzz.server.auth;
 
+import io.fairbuzz.server.transport.PemFiles;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -13,11 +14,6 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
-import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
-import org.bouncycastle.openssl.PEMKeyPair;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 
 /** Builds the TLS context of the client port from PEM files. */
 final class ClientTls {
@@ -28,7 +24,7 @@ final class ClientTls {
             X509Certificate[] chain = CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
                     .map(X509Certificate.class::cast)
                     .toArray(X509Certificate[]::new);
-            PrivateKey privateKey = readPrivateKey(privateKeyFile);
+            PrivateKey privateKey = PemFiles.readPrivateKey(privateKeyFile);
             // A renewal replaces the two files one after the other, and Netty accepts a mismatched pair.
             if (chain.length == 0 || !isKeyPair(chain[0].getPublicKey(), privateKey)) {
                 throw new InvalidKeyException("the private key does not match the first certificate");
@@ -42,22 +38,6 @@ final class ClientTls {
                             + ": " + e.getMessage(),
                     e);
         }
-    }
-
-    private static PrivateKey readPrivateKey(Path file) throws IOException {
-        JcaPEMKeyConverter converter =
-                new JcaPEMKeyConverter().setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC");
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-            for (Object section = parser.readObject(); section != null; section = parser.readObject()) {
-                if (section instanceof PrivateKeyInfo keyInfo) {
-                    return converter.getPrivateKey(keyInfo);
-                }
-                if (section instanceof PEMKeyPair keyPair) {
-                    return converter.getPrivateKey(keyPair.getPrivateKeyInfo());
-                }
-            }
-        }
-        throw new IOException("found no unencrypted PEM private key");
     }
 
     private static boolean isKeyPair(PublicKey publicKey, PrivateKey privateKey) throws GeneralSecurityException {

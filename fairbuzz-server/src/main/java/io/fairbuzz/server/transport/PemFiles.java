@@ -14,13 +14,15 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
+import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
 /** Reads and writes certificates and PKCS #8 private keys as PEM files that only their owner can read. */
-final class PemFiles {
+public final class PemFiles {
     private PemFiles() {}
 
     static X509Certificate readCertificate(Path file) throws IOException {
@@ -31,13 +33,21 @@ final class PemFiles {
         }
     }
 
-    static PrivateKey readPrivateKey(Path file) throws IOException {
+    /** Also accepts the RSA and EC formats of OpenSSL, which certificate tools write. */
+    public static PrivateKey readPrivateKey(Path file) throws IOException {
+        JcaPEMKeyConverter converter =
+                new JcaPEMKeyConverter().setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC");
         try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-            if (parser.readObject() instanceof PrivateKeyInfo keyInfo) {
-                return new JcaPEMKeyConverter().getPrivateKey(keyInfo);
+            for (Object section = parser.readObject(); section != null; section = parser.readObject()) {
+                if (section instanceof PrivateKeyInfo keyInfo) {
+                    return converter.getPrivateKey(keyInfo);
+                }
+                if (section instanceof PEMKeyPair keyPair) {
+                    return converter.getPrivateKey(keyPair.getPrivateKeyInfo());
+                }
             }
         }
-        throw new IOException(file + " is not an unencrypted PKCS #8 private key in PEM format");
+        throw new IOException(file + " is not an unencrypted PEM private key");
     }
 
     static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
