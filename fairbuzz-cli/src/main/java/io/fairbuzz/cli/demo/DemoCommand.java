@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
         description =
                 "Play simulated questions on a temporary 3-node cluster, crash its primary, and check the rulings.")
 public final class DemoCommand implements Callable<Integer> {
-    private static final int NODE_COUNT = 3;
+    private static final int CLUSTER_SIZE = 3;
 
     @Spec
     private CommandSpec spec;
@@ -45,9 +45,9 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         DemoPrinter printer = new DemoPrinter(spec.commandLine().getOut());
         Path directory = Files.createTempDirectory("fairbuzz-demo");
-        printer.printHeading("Starting " + NODE_COUNT + " Fairbuzz nodes in " + directory);
+        printer.printHeading("Starting " + CLUSTER_SIZE + " Fairbuzz nodes in " + directory);
         DemoCluster cluster =
-                DemoCluster.start(LocalClusterOptions.of(directory, NODE_COUNT).withBasePort(basePort));
+                DemoCluster.start(LocalClusterOptions.of(directory, CLUSTER_SIZE).withBasePort(basePort));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(cluster, directory, printer)));
         cluster.getNodes().forEach(node -> printer.printLine(node + "  " + node.getHttpUrl()));
 
