@@ -46,8 +46,8 @@ public final class DemoCommand implements Callable<Integer> {
         DemoPrinter printer = new DemoPrinter(spec.commandLine().getOut());
         Path directory = Files.createTempDirectory("fairbuzz-demo");
         printer.printHeading("Starting " + CLUSTER_SIZE + " Fairbuzz nodes in " + directory);
-        DemoCluster cluster =
-                DemoCluster.start(LocalClusterOptions.of(directory, CLUSTER_SIZE).withBasePort(basePort));
+        DemoCluster cluster = DemoCluster.start(
+                LocalClusterOptions.of(directory, CLUSTER_SIZE).withBasePort(basePort));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(cluster, directory, printer)));
         cluster.getNodes().forEach(node -> printer.printLine(node + "  " + node.getHttpUrl()));
 

@@ -1,5 +1,6 @@
 package io.fairbuzz.loadtest.faults;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
@@ -11,28 +12,26 @@ import org.jspecify.annotations.Nullable;
  * @param offsetMs delay from the start of {@code round}, or from {@code trigger} if there is one. A negative offset
  *     from a trigger acts as 0.
  * @param durationMs time until the fault is undone or the node is restarted
+ * @param singleDiskLoss if a node has not yet recovered from a lost disk, a disk loss hits that node in place of {@code
+ *     target}, because durability assumes that only a minority of disks is lost. Set in random schedules.
  */
 public record Fault(
-        @JsonProperty(value = "round", required = true) int round,
+        @JsonProperty("round") int round,
         @JsonProperty("offset_ms") long offsetMs,
-        @JsonProperty(value = "action", required = true) Action action,
-        @JsonProperty(value = "target", required = true) Target target,
+        @JsonProperty("action") Action action,
+        @JsonProperty("target") Target target,
 
-        @JsonProperty(value = "duration_ms", required = true)
-        long durationMs,
+        @JsonProperty("duration_ms") long durationMs,
 
-        @JsonProperty("trigger") @Nullable Trigger trigger) {
+        @JsonProperty("trigger") @Nullable Trigger trigger,
+        @JsonIgnore boolean singleDiskLoss) {
 
-    public Fault {
-        if (round < 1) {
-            throw new IllegalArgumentException("faults[].round must be at least 1, but is " + round);
-        }
-        if (durationMs < 0) {
-            throw new IllegalArgumentException("faults[].duration_ms must be at least 0, but is " + durationMs);
-        }
-        if (action == null || target == null) {
-            throw new IllegalArgumentException("faults[].action and faults[].target must not be null");
-        }
+    public Fault(int round, long offsetMs, Action action, Target target, long durationMs, @Nullable Trigger trigger) {
+        this(round, offsetMs, action, target, durationMs, trigger, false);
+    }
+
+    boolean isDiskLoss() {
+        return action == Action.WIPE_DISK || action == Action.RESTORE_OLD_DISK;
     }
 
     /** An enum whose JSON form is the constant's name in lower case. */

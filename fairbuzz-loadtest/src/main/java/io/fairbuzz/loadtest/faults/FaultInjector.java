@@ -49,6 +49,9 @@ public final class FaultInjector implements Closeable {
     /** Polled in the background, so that no request lies between a trigger and its fault. */
     private volatile @Nullable NodeProcess lastKnownPrimary;
 
+    /** One element for each disk loss whose node has not been ready since. Guarded by this. */
+    private final List<NodeProcess> unrecoveredNodes = new ArrayList<>();
+
     private FaultInjector(ClusterProcesses cluster, List<Fault> faults, long seed, Consumer<String> progress)
             throws IOException {
         this.cluster = cluster;
@@ -160,7 +163,8 @@ public final class FaultInjector implements Closeable {
                 : getFirstRulingNanos(fault.round()).get();
         sleepUntil(originNanos + TimeUnit.MILLISECONDS.toNanos(fault.offsetMs()));
 
-        List<NodeProcess> nodes = fault.action() == Action.KILL_ALL ? cluster.getNodes() : List.of(target.get());
+        List<NodeProcess> nodes =
+                fault.action() == Action.KILL_ALL ? cluster.getNodes() : List.of(selectNode(fault, target.get()));
         for (NodeProcess node : nodes) {
             node.checkNoUnexpectedExit();
         }
@@ -178,7 +182,24 @@ public final class FaultInjector implements Closeable {
                 undoAction(fault.action(), node);
             }
         }
+        if (fault.isDiskLoss()) {
+            cluster.waitUntilReady(nodes);
+            markRecovered(nodes.getFirst());
+        }
         return new FaultEvent(fault, nodes.stream().map(NodeProcess::getNodeId).toList(), injectedAtMs);
+    }
+
+    private synchronized NodeProcess selectNode(Fault fault, NodeProcess target) {
+        if (!fault.isDiskLoss()) {
+            return target;
+        }
+        unrecoveredNodes.add(
+                fault.singleDiskLoss() && !unrecoveredNodes.isEmpty() ? unrecoveredNodes.getFirst() : target);
+        return unrecoveredNodes.getLast();
+    }
+
+    private synchronized void markRecovered(NodeProcess node) {
+        unrecoveredNodes.remove(node);
     }
 
     private void applyAction(Action action, NodeProcess node, @Nullable DiskImage image)

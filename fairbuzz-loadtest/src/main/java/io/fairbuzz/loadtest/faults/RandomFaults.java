@@ -13,8 +13,7 @@ public final class RandomFaults {
 
     /**
      * Draws one fault for each round. A quarter follow the first ruling, and the others fall between 100 ms before the
-     * question and 900 ms after it. Each lasts at most half of {@code roundIntervalMs}, which leaves a node time to
-     * recover before the next disk is lost.
+     * question and 900 ms after it. Each lasts at most half of {@code roundIntervalMs}.
      */
     public static List<Fault> generate(long seed, int rounds, long roundIntervalMs) {
         SplittableRandom random = new SplittableRandom(seed);
@@ -26,8 +25,9 @@ public final class RandomFaults {
             long durationMs = Math.round(Math.pow(random.nextDouble(0.1, 1), 2) * (double) roundIntervalMs / 2);
             faults.add(
                     random.nextInt(4) == 0
-                            ? new Fault(round, random.nextLong(5), action, target, durationMs, Trigger.FIRST_RANKING)
-                            : new Fault(round, random.nextLong(-100, 900), action, target, durationMs, null));
+                            ? new Fault(
+                                    round, random.nextLong(5), action, target, durationMs, Trigger.FIRST_RANKING, true)
+                            : new Fault(round, random.nextLong(-100, 900), action, target, durationMs, null, true));
         }
         return List.copyOf(faults);
     }
