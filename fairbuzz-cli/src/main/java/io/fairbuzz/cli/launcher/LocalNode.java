@@ -1,9 +1,11 @@
 package io.fairbuzz.cli.launcher;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process. The cluster directory holds {@code ID.properties}, {@code ID/node.log} and {@code ID/data}. */
 final class LocalNode {
+    private static final int MIN_HEAP_MEBIBYTES = 256;
+    private static final int MAX_HEAP_MEBIBYTES = 1024;
     private static final int LOG_TAIL_LINE_COUNT = 15;
     private static final int ATTEMPTS_PER_STATUS_REQUEST = 20;
     private static final int PROBE_TIMEOUT_MILLIS = 2000;
@@ -51,10 +55,18 @@ final class LocalNode {
             int processorCount = Runtime.getRuntime().availableProcessors() / options.nodeCount();
             jvmOptions.add("-XX:ActiveProcessorCount=" + Math.max(1, processorCount));
         }
+        jvmOptions.add("-Xmx" + computeHeapMebibytes(options.nodeCount()) + "m");
         jvmOptions.addAll(JavaCommand.readNodeJvmOptions());
         jvmOptions.addAll(options.jvmOptions());
         List<String> arguments = List.of("node", "--config", configFile.toString());
         return new LocalNode(slot, nodeDirectory, JavaCommand.buildCommand(cpus, jvmOptions, arguments));
+    }
+
+    /** Divides a quarter of this machine's memory among the nodes. */
+    private static int computeHeapMebibytes(int nodeCount) {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp((memoryBytes >> 20) / 4 / nodeCount, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
     }
 
     LocalNode restartProcess() throws IOException {
