@@ -100,7 +100,8 @@ final class AnswerChecker {
                     && (record.elapsedUs != 0 || record.promptIneligible != isExcluded())) {
                 addViolation(Violation.PROTOCOL_ERROR, "wrong elapsed_us or eligible in the prompt");
             }
-            if (player.hasLeftBefore(Math.max(closedAt, record.writtenAt) + DELIVERY_GRACE_MICROS)) {
+            if (player.leftAt != 0
+                    && player.lastConnectedAt < Math.max(closedAt, record.writtenAt) + DELIVERY_GRACE_MICROS) {
                 return;
             }
             if (record.answered && record.reply == null) {
@@ -176,22 +177,31 @@ final class AnswerChecker {
                 if (isEligible()) {
                     findings.addCount(player.link, Counter.ELIGIBLE_REFUSED, 1);
                     findings.addExample("eligible_refused", describeFailure("refused"));
+                } else {
+                    countIf(isEligibleWithLag(0), Counter.REFUSED_AFTER_GENERATOR_LAG);
                 }
             }
         }
 
+        /** The server cannot tell the generator's lag from link delay, so it excuses the refusals that delay causes. */
         boolean isEligible() {
+            boolean refusedForDelay = "late".equals(record.reply) || "excessive_delay".equals(record.reply);
+            return isEligibleWithLag(refusedForDelay ? record.promptReadLagUs + record.writeLagUs : 0);
+        }
+
+        private boolean isEligibleWithLag(long lagMicros) {
             // The reply ends the interval because the first copy of the answer may have been lost with its connection.
             long endAt = record.replyReadAt != 0 ? record.replyReadAt : Long.MAX_VALUE;
             return isHonest()
                     && (record.reply != null || player.leftAt == 0)
                     && InjectedDelay.isTolerable(
-                            player, question.sentAt, endAt, record.promptDelayUs + record.uplinkDelayUs);
+                            player, question.sentAt, endAt, record.promptDelayUs + record.uplinkDelayUs + lagMicros);
         }
 
         String describeFailure(String text) {
             return ("room %s question %d player %s (%s, %s, %d connections): %s; reported_us=%d reply=%s status=%s"
-                            + " injected_us=%d+%d; ms after the question: prompt read %s, answer written %s,"
+                            + " injected_us=%d+%d generator_lag_us=%d+%d;"
+                            + " ms after the question: prompt read %s, answer written %s,"
                             + " reply read %s, room's first ruling %s")
                     .formatted(
                             room.roomId,
@@ -206,6 +216,8 @@ final class AnswerChecker {
                             record.status,
                             record.promptDelayUs,
                             record.uplinkDelayUs,
+                            record.promptReadLagUs,
+                            record.writeLagUs,
                             formatTime(record.promptReadAt),
                             formatTime(record.writtenAt),
                             formatTime(record.replyReadAt),

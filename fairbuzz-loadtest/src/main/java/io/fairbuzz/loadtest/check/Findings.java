@@ -18,6 +18,8 @@ public final class Findings {
         HONEST_ANSWERS,
         ELIGIBLE_ANSWERS,
         ELIGIBLE_REFUSED,
+        /** Refused, and not eligible only because the generator's own lag added to the injected delay. */
+        REFUSED_AFTER_GENERATOR_LAG,
         HONEST_REFUSED,
         /** Flagged {@code unexplained_delay}. */
         HONEST_FLAGGED,

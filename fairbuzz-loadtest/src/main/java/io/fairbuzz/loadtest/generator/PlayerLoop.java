@@ -5,16 +5,24 @@ import io.fairbuzz.client.player.Scheduler;
 import io.fairbuzz.client.player.WebSocketConnector;
 import io.fairbuzz.loadtest.baseline.SocketIoFraming;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
+import java.nio.channels.spi.SelectorProvider;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
@@ -29,6 +37,7 @@ final class PlayerLoop implements Scheduler {
 
     private static final long UNKNOWN_START_DELAY_MICROS = 86_400_000_000L;
 
+    private final PollStrategy pollStrategy = new PollStrategy();
     private final EventLoop eventLoop;
     private final EventLoopScheduler timers;
     private final WebSocketConnector connector;
@@ -36,8 +45,12 @@ final class PlayerLoop implements Scheduler {
     private final Queue<SimulatedPlayer> pendingJoins = new ArrayDeque<>();
     private long startAt = RunClock.getTimeMicros() + UNKNOWN_START_DELAY_MICROS;
 
-    PlayerLoop(EventLoop eventLoop, WorkerOptions options) throws SSLException {
-        this.eventLoop = eventLoop;
+    PlayerLoop(WorkerOptions options) throws SSLException {
+        IoHandlerFactory ioHandlers = Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(PollStrategy.MAX_EVENTS_PER_POLL, () -> pollStrategy)
+                : NioIoHandler.newFactory(SelectorProvider.provider(), () -> pollStrategy);
+        this.eventLoop =
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("players", true), ioHandlers).next();
         this.timers = new EventLoopScheduler(eventLoop, RunClock::getTimeMicros);
         this.connector = new WebSocketConnector(eventLoop);
         connector.setDecoder(new RulingCache());
@@ -67,6 +80,10 @@ final class PlayerLoop implements Scheduler {
         timers.scheduleAt(dueMicros, task);
     }
 
+    PollStrategy getPollStrategy() {
+        return pollStrategy;
+    }
+
     WebSocketConnector getConnector() {
         return connector;
     }
@@ -81,6 +98,10 @@ final class PlayerLoop implements Scheduler {
         if (player != null) {
             player.joinRoom();
         }
+    }
+
+    private void runTick() {
+        timers.scheduleAt(pollStrategy.recordTick(), this::runTick);
     }
 
     // The methods below may be called from any thread.
@@ -99,12 +120,23 @@ final class PlayerLoop implements Scheduler {
     }
 
     void scheduleRounds(long firstRoundAt) {
-        eventLoop.execute(() -> startAt = firstRoundAt);
+        eventLoop.execute(() -> {
+            startAt = firstRoundAt;
+            runTick();
+        });
         visitPlayers(SimulatedPlayer::scheduleEvents);
     }
 
     CompletableFuture<Void> visitPlayers(Consumer<SimulatedPlayer> action) {
         return CompletableFuture.runAsync(() -> players.forEach(action), eventLoop);
+    }
+
+    /** Closes every socket and ends the thread. Idempotent. */
+    Future<?> stopPlayers() {
+        if (!eventLoop.isShuttingDown()) {
+            visitPlayers(SimulatedPlayer::closeSockets).join();
+        }
+        return eventLoop.parent().shutdownGracefully(0, 10, TimeUnit.SECONDS);
     }
 
     boolean matchAllPlayers(Predicate<SimulatedPlayer> condition) {

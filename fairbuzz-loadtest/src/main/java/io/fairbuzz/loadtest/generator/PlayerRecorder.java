@@ -1,6 +1,5 @@
 package io.fairbuzz.loadtest.generator;
 
-import io.fairbuzz.client.player.Scheduler;
 import io.fairbuzz.loadtest.check.InjectedDelay;
 import io.fairbuzz.loadtest.history.PlayerRecord;
 import io.fairbuzz.loadtest.history.PlayerRecord.Interruption;
@@ -18,7 +17,7 @@ final class PlayerRecorder implements LinkObserver {
     private static final long INFLATE_RTT_MICROS = 700_000;
 
     private final PlayerRecord player;
-    private final Scheduler loop;
+    private final PlayerLoop loop;
     private final IntConsumer rulingListener;
 
     /** The start of the injected reconnection in progress, or 0. */
@@ -28,7 +27,7 @@ final class PlayerRecorder implements LinkObserver {
     private long connectStartedAt;
 
     /** {@code rulingListener} gets the round of each ruling when its first copy is read. */
-    PlayerRecorder(PlayerRecord player, Scheduler loop, IntConsumer rulingListener) {
+    PlayerRecorder(PlayerRecord player, PlayerLoop loop, IntConsumer rulingListener) {
         this.player = player;
         this.loop = loop;
         this.rulingListener = rulingListener;
@@ -44,6 +43,11 @@ final class PlayerRecorder implements LinkObserver {
                     new Interruption(injectedDisconnectAt, nowMicros, nowMicros - injectedDisconnectAt));
             injectedDisconnectAt = nowMicros;
         }
+    }
+
+    void recordLeave() {
+        player.leftAt = loop.getTimeMicros();
+        player.lastConnectedAt = connectStartedAt != 0 ? connectStartedAt : player.leftAt;
     }
 
     void recordConnectionAttempt() {
@@ -63,6 +67,7 @@ final class PlayerRecorder implements LinkObserver {
     @Override
     public void onRead(DelayedConnection connection, ServerMessage message, long delayMicros) {
         long readAt = RunClock.getTimeMicros();
+        long readLagMicros = loop.getPollStrategy().computeReadLagMicros(readAt);
         recordStall(readAt, delayMicros);
         switch (message) {
             case ServerMessage.Welcome _ ->
@@ -71,6 +76,8 @@ final class PlayerRecorder implements LinkObserver {
                 RoundRecord record = player.getOrCreateRound(prompt.question());
                 if (record.promptReadAt == 0) {
                     record.promptReadAt = readAt;
+                    record.promptReadLagUs = readLagMicros;
+                    recordLoopStall(record, readAt);
                     record.promptDelayUs = delayMicros;
                 }
             }
@@ -90,9 +97,13 @@ final class PlayerRecorder implements LinkObserver {
             case ServerMessage.Ruling ruling -> {
                 RoundRecord record = player.getOrCreateRound(ruling.question());
                 if (record.rulingReadAt == 0) {
+                    record.rulingReadLagUs = readLagMicros;
+                    recordLoopStall(record, readAt);
                     rulingListener.accept(ruling.question());
                 }
                 record.recordRuling(ruling, readAt, delayMicros);
+                // The session abandons a hedged join when it gets the ruling.
+                connectStartedAt = 0;
             }
             case ServerMessage.FrameError error -> player.protocolErrors.add(error.toString());
             case ServerMessage.Ping _, ServerMessage.Unknown _ -> {}
@@ -104,12 +115,21 @@ final class PlayerRecorder implements LinkObserver {
         long dueAt = loop.getTimeMicros();
         recordStall(dueAt - delayMicros, delayMicros);
         switch (message) {
-            case ClientMessage.Displayed displayed ->
-                player.getOrCreateRound(displayed.question()).displayedLagUs = RunClock.getTimeMicros() - dueAt;
+            case ClientMessage.Displayed displayed -> {
+                RoundRecord record = player.getOrCreateRound(displayed.question());
+                record.displayedLagUs =
+                        RunClock.getTimeMicros() - record.displayedAt - getHoldMicros(displayed) - delayMicros;
+            }
             case ClientMessage.Answer answer -> recordSubmission(answer.question(), dueAt, delayMicros);
             case ClientMessage.Pass pass -> recordSubmission(pass.question(), dueAt, delayMicros + getHoldMicros(pass));
             case ClientMessage.Join _, ClientMessage.Pong _ -> {}
         }
+    }
+
+    /** A prompt costs the server one write and the generator a read and a write, so one of the two has to wait. */
+    @Override
+    public void runDisplayWrite(Runnable write) {
+        loop.getPollStrategy().deferWrite(write);
     }
 
     @Override
@@ -117,6 +137,10 @@ final class PlayerRecorder implements LinkObserver {
         if (closeCode == CloseCodes.NORMAL) {
             player.leaveWrittenAt = RunClock.getTimeMicros();
         }
+    }
+
+    private void recordLoopStall(RoundRecord record, long readAt) {
+        record.loopStallUs = Math.max(record.loopStallUs, loop.getPollStrategy().computeStallMicros(readAt));
     }
 
     private void recordSubmission(int round, long dueAt, long delayMicros) {

@@ -121,6 +121,9 @@ final class RoomHost {
     }
 
     private void openQuestion(QuestionRecord question, byte[] body, CompletableFuture<Boolean> opened) {
+        if (timers.isShutdown()) {
+            return;
+        }
         if (question.sentAt == 0) {
             question.sentAt = RunClock.getTimeMicros();
         }

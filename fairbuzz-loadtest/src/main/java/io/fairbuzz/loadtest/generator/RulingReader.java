@@ -24,6 +24,7 @@ final class RulingReader {
     /** A node that has returned no ruling for this long is not asked again. */
     private static final long REPLICA_TIMEOUT_MICROS = 15_000_000;
 
+    private static final int ANY_NODE = -1;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final HostClient client;
@@ -49,17 +50,12 @@ final class RulingReader {
 
     /** Blocks until every ruling of {@code room} is read, once through the cluster and once from each replica. */
     void readRulings(RoomHost room) {
-        List<String> replicas = room.readState()
-                .thenApply(RoomState::replicas)
-                .exceptionally(_ -> room.getHistory().replicas)
-                .join();
+        HostResponse state = readFromAnyNode(room, "");
+        List<String> replicas =
+                state.status() == 200 ? state.decodeBody(RoomState.class).replicas() : List.of();
         for (QuestionRecord question : room.getHistory().questions) {
-            // A cluster that responds on no node within the client's retry timeout fails the run here.
-            question.ruling = readPages(
-                    question,
-                    "any node",
-                    target -> room.sendRequest("GET", target + "&wait_ms=5000", null)
-                            .join());
+            question.ruling =
+                    readPages(question, "any node", target -> readFromAnyNode(room, target + "&wait_ms=5000"));
             for (String nodeId : replicas) {
                 int nodeIndex = cluster.findNodeIndex(nodeId);
                 if (question.ruling != null && nodeIndex >= 0) {
@@ -97,6 +93,29 @@ final class RulingReader {
         }
     }
 
+    /** Once the client's retries have timed out, the remaining reads fail at once, so that the run gets its report. */
+    private HostResponse readFromAnyNode(RoomHost room, String subpath) {
+        HostResponse response = abandonedNodes.get(ANY_NODE);
+        if (response == null) {
+            response = awaitResponse(room.sendRequest("GET", subpath, null));
+            if (isUnavailable(response)) {
+                abandonedNodes.put(ANY_NODE, response);
+            }
+        }
+        return response;
+    }
+
+    /** Returns status 0 if the request fails. */
+    private static HostResponse awaitResponse(CompletableFuture<HostResponse> request) {
+        return request.exceptionally(
+                        failure -> new HostResponse(0, failure.toString().getBytes(StandardCharsets.UTF_8)))
+                .join();
+    }
+
+    private static boolean isUnavailable(HostResponse response) {
+        return response.status() == 0 || response.isRetryable();
+    }
+
     private HostResponse readReplica(int nodeIndex, String target) {
         long deadlineAt = RunClock.getTimeMicros() + REPLICA_TIMEOUT_MICROS;
         while (true) {
@@ -104,11 +123,8 @@ final class RulingReader {
             if (lastResponse != null) {
                 return lastResponse;
             }
-            CompletableFuture<HostResponse> request = client.sendOnce(nodeIndex, "GET", target, null);
-            HostResponse response = request.exceptionally(
-                            failure -> new HostResponse(0, failure.toString().getBytes(StandardCharsets.UTF_8)))
-                    .join();
-            if (response.status() != 0 && !response.isRetryable()) {
+            HostResponse response = awaitResponse(client.sendOnce(nodeIndex, "GET", target, null));
+            if (!isUnavailable(response)) {
                 return response;
             }
             if (RunClock.getTimeMicros() > deadlineAt) {

@@ -100,7 +100,7 @@ final class SimulatedPlayer implements PlayerListener {
         }
         if (plan.leaveMicros() != PlayerPlan.NEVER) {
             scheduleIfActive(startAt + plan.leaveMicros(), () -> {
-                record.leftAt = loop.getTimeMicros();
+                recorder.recordLeave();
                 session.leaveRoom();
             });
         }
@@ -188,7 +188,7 @@ final class SimulatedPlayer implements PlayerListener {
     @Override
     public void onSessionEnd(int closeCode) {
         record.protocolErrors.add("close code " + closeCode);
-        record.leftAt = loop.getTimeMicros();
+        recorder.recordLeave();
     }
 
     private void submitAnswer(RoundRecord round, Draws.RoundDraw draw) {
@@ -243,7 +243,7 @@ final class SimulatedPlayer implements PlayerListener {
     }
 
     private void goSilent() {
-        record.leftAt = loop.getTimeMicros();
+        recorder.recordLeave();
         session.halt();
         connections.forEach(DelayedConnection::goSilent);
     }

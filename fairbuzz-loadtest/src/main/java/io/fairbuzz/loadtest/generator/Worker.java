@@ -8,13 +8,8 @@ import io.fairbuzz.loadtest.workload.Population;
 import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.PlayerGrant;
-import io.netty.channel.DefaultSelectStrategyFactory;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,9 +30,6 @@ import java.util.stream.Gatherers;
 
 /** Plays one worker's rooms and players. One thread calls the phases in the order of their declaration. */
 final class Worker implements AutoCloseable {
-    /** Bounds the time for which reads delay a due timer. */
-    private static final int MAX_EVENTS_PER_POLL = 128;
-
     /** Consecutive players share a loop, so that a room's frames wake few threads. */
     private static final int PLAYERS_PER_BLOCK = 64;
 
@@ -52,7 +44,6 @@ final class Worker implements AutoCloseable {
     private final Population population;
     private final IntConsumer firstRulingListener;
     private final Progress progress = new Progress();
-    private final EventLoopGroup eventLoops;
     private final List<PlayerLoop> loops = new ArrayList<>();
     private final ScheduledExecutorService hostTimers =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("host-timer", true));
@@ -70,14 +61,8 @@ final class Worker implements AutoCloseable {
         this.firstRulingListener = firstRulingListener;
         this.client = options.cluster().createClient();
         this.rulingReader = new RulingReader(client, options.cluster());
-        this.eventLoops = new MultiThreadIoEventLoopGroup(
-                options.threadCount(),
-                new DefaultThreadFactory("players", true),
-                Epoll.isAvailable()
-                        ? EpollIoHandler.newFactory(MAX_EVENTS_PER_POLL, DefaultSelectStrategyFactory.INSTANCE)
-                        : NioIoHandler.newFactory());
         for (int index = 0; index < options.threadCount(); index++) {
-            loops.add(new PlayerLoop(eventLoops.next(), options));
+            loops.add(new PlayerLoop(options));
         }
     }
 
@@ -125,7 +110,7 @@ final class Worker implements AutoCloseable {
         return joined;
     }
 
-    /** Returns when the players have received everything that they expect, or 60 s after they should have. */
+    /** Returns when the players have received everything that they expect, or no ruling for 60 s. */
     void playRounds(long startAt) throws InterruptedException {
         List<byte[]> bodies = new ArrayList<>();
         for (int round = 1; round <= workload.roundCount(); round++) {
@@ -148,10 +133,15 @@ final class Worker implements AutoCloseable {
                         .reduce(lastWindowEndMicros, Math::max);
         sleepUntil(endAt + POLL_INTERVAL_MILLIS * 1000);
         visitPlayers(SimulatedPlayer::cancelJoin);
-        waitUntil(
-                () -> rooms.stream().allMatch(RoomHost::hasOpenedAllQuestions)
-                        && matchAllPlayers(SimulatedPlayer::isSettled),
-                endAt + SETTLE_TIMEOUT_MICROS);
+        BooleanSupplier isSettled = () ->
+                rooms.stream().allMatch(RoomHost::hasOpenedAllQuestions) && matchAllPlayers(SimulatedPlayer::isSettled);
+        long rulingCount;
+        do {
+            rulingCount = getProgress().rulingCount();
+        } while (!waitUntil(isSettled, RunClock.getTimeMicros() + SETTLE_TIMEOUT_MICROS)
+                && getProgress().rulingCount() > rulingCount);
+        // A question that opened after its ruling was read would count as lost.
+        hostTimers.shutdownNow();
     }
 
     /** Reads the stored rulings, disconnects the players, and returns the history by ascending room index. */
@@ -193,10 +183,7 @@ final class Worker implements AutoCloseable {
     }
 
     private void stopPlayers() {
-        if (!eventLoops.isShuttingDown()) {
-            visitPlayers(SimulatedPlayer::closeSockets);
-            eventLoops.shutdownGracefully(0, 10, TimeUnit.SECONDS).awaitUninterruptibly();
-        }
+        loops.stream().map(PlayerLoop::stopPlayers).toList().forEach(Future::awaitUninterruptibly);
     }
 
     /** Without faults only a sample of the rooms is probed, because the reads add load at the peak. */

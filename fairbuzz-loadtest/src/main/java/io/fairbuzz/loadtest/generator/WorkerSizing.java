@@ -43,9 +43,11 @@ public final class WorkerSizing {
                 BASE_HEAP_BYTES + playerCount * (HEAP_BYTES_PER_PLAYER + HEAP_BYTES_PER_ANSWER * workload.roundCount());
         return List.of(
                 "-Xms" + (heapBytes >> 20) + "m",
-                "-Xmx" + 2 * (heapBytes >> 20) + "m",
+                "-Xmx" + (heapBytes >> 20) + "m",
                 "-XX:+UseZGC",
                 "-XX:+AlwaysPreTouch",
+                // Bounds the collector's and the compiler's threads, because workers share a machine.
+                "-XX:ActiveProcessorCount=4",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",

@@ -31,6 +31,9 @@ public final class PlayerRecord {
     /** The time at which the player left, vanished or stopped reading. */
     public long leftAt;
 
+    /** Equals {@link #leftAt}, or precedes it if the player left while trying to reconnect. */
+    public long lastConnectedAt;
+
     /** The time at which close code 1000 was written. */
     public long leaveWrittenAt;
 

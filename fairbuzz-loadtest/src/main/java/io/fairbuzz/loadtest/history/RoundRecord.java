@@ -37,6 +37,15 @@ public final class RoundRecord {
     /** The generator's scheduling delay for the answer or the pass, accumulated since the prompt was read. */
     public long writeLagUs;
 
+    /** An upper bound on how long the prompt waited in the generator's socket. */
+    public long promptReadLagUs;
+
+    /** An upper bound on how long the ruling waited in the generator's socket. */
+    public long rulingReadLagUs;
+
+    /** The longest time for which the generator's event loop did not run before it read the prompt or the ruling. */
+    public long loopStallUs;
+
     public @Nullable Long lowestCutoffUs;
 
     public long replyReadAt;

@@ -13,6 +13,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     private final Scheduler scheduler;
     private final Listener session;
     private @Nullable Connection socket;
+    private @Nullable Runnable deferredWrite;
     private long uplinkDueMicros = Long.MIN_VALUE;
     private long downlinkDueMicros = Long.MIN_VALUE;
     private long joinDelayMicros;
@@ -128,11 +129,28 @@ public final class DelayedConnection implements Connection, Connection.Listener 
             joinDelayMicros += delayMicros;
         }
         scheduler.scheduleAt(sentMicros + delayMicros, () -> {
-            if (socket != null && socketOpen && !silent) {
-                link.observer().onWrite(message, delayMicros);
-                socket.sendMessage(message);
+            flushDeferredWrite();
+            if (message instanceof ClientMessage.Displayed) {
+                deferredWrite = () -> writeMessage(message, delayMicros);
+                link.observer().runDisplayWrite(this::flushDeferredWrite);
+            } else {
+                writeMessage(message, delayMicros);
             }
         });
+    }
+
+    private void flushDeferredWrite() {
+        if (deferredWrite != null) {
+            deferredWrite.run();
+            deferredWrite = null;
+        }
+    }
+
+    private void writeMessage(ClientMessage message, long delayMicros) {
+        if (socket != null && socketOpen && !silent) {
+            link.observer().onWrite(message, delayMicros);
+            socket.sendMessage(message);
+        }
     }
 
     private long drawSetupRoundTrip() {

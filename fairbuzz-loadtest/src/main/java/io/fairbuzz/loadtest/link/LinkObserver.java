@@ -11,6 +11,11 @@ public interface LinkObserver {
     /** {@code message} is about to be written, {@code delayMicros} after the session sent it. */
     default void onWrite(ClientMessage message, long delayMicros) {}
 
+    /** Runs the write of a {@code displayed} frame that is due, now or later. The next frame forces it out first. */
+    default void runDisplayWrite(Runnable write) {
+        write.run();
+    }
+
     /** An open socket is about to be closed by the session. */
     default void onWriteClose(int closeCode) {}
 

@@ -14,8 +14,14 @@ public enum Latency {
     PROMPT_LAG,
     /** From writing an answer to reading its reply. */
     RECEIPT_LAG,
-    /** How late the generator sent a question, a display acknowledgement, an answer or a pass. */
+    /** How late the generator sent a question, an answer or a pass, or how long it stalled before a read. */
     GENERATOR_LAG,
+    /** How late the generator sent a display acknowledgement, which has the lowest priority. */
+    GENERATOR_DISPLAY_LAG,
+    /** An upper bound on the generator's share of {@link #PROMPT_LAG} by reading late. */
+    GENERATOR_PROMPT_READ_LAG,
+    /** An upper bound on the generator's share of {@link #SERVICE_LAG} by reading late. */
+    GENERATOR_RULING_READ_LAG,
     /** From the start of a join to its welcome, without injected delay, for join events and churn. */
     JOIN_LAG
 }

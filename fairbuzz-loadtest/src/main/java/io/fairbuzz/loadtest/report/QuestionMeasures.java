@@ -110,16 +110,18 @@ final class QuestionMeasures {
 
     private void addSamples(RoundRecord record, long firstRulingReadAt) {
         if (record.promptReadAt != 0 && record.elapsedUs == 0 && !record.promptIneligible) {
+            addSample(Latency.GENERATOR_PROMPT_READ_LAG, record.promptReadLagUs);
             addSample(Latency.PROMPT_LAG, record.promptReadAt - question.scheduledAt);
         }
         if (record.writtenAt != 0) {
-            addSample(Latency.GENERATOR_LAG, record.displayedLagUs);
-            addSample(Latency.GENERATOR_LAG, record.writeLagUs);
+            addSample(Latency.GENERATOR_DISPLAY_LAG, record.displayedLagUs);
+            addSample(Latency.GENERATOR_LAG, Math.max(record.writeLagUs, record.loopStallUs));
             if (record.replyReadAt != 0) {
                 addSample(Latency.RECEIPT_LAG, record.replyReadAt - record.writtenAt);
             }
         }
         if (record.rulingReadAt != 0) {
+            addSample(Latency.GENERATOR_RULING_READ_LAG, record.rulingReadLagUs);
             addSample(Latency.RULING_FAN_OUT, record.rulingReadAt - firstRulingReadAt);
             if (!hasSilentPlayer && lastNeededWriteAt > question.sentAt) {
                 addSample(Latency.SERVICE_LAG, record.rulingReadAt - lastNeededWriteAt);

@@ -57,14 +57,14 @@ public record Report(ObjectNode json) {
     /** Returns the main figures and the verdict for a terminal. */
     public List<String> formatLines() {
         List<String> lines = new ArrayList<>();
-        lines.add("%-20s%10s%10s%10s%10s".formatted("", "mean", "p50", "p99", "max"));
+        lines.add("%-30s%10s%10s%10s%10s".formatted("", "mean", "p50", "p99", "max"));
         for (Latency latency : Latency.values()) {
             String name = formatName(latency) + "_ms";
             JsonNode values = json.path(name);
             if (values.path("count").asLong() > 0) {
                 lines.add(String.format(
                         Locale.ROOT,
-                        "%-20s%10.1f%10.1f%10.1f%10.1f",
+                        "%-30s%10.1f%10.1f%10.1f%10.1f",
                         name,
                         values.path("mean").asDouble(),
                         values.path("p50").asDouble(),
@@ -85,7 +85,7 @@ public record Report(ObjectNode json) {
                 .mapToLong(JsonNode::asLong)
                 .sum();
         lines.add((hasPassed() ? "PASSED" : "FAILED") + ": violations=" + violationCount + " "
-                + formatFields("wrong_winners", "eligible_refused", "unread_replicas"));
+                + formatFields("wrong_winners", "eligible_refused", "refused_after_generator_lag", "unread_replicas"));
         return lines;
     }
 

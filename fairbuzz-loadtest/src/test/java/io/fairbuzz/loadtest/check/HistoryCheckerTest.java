@@ -120,6 +120,27 @@ class HistoryCheckerTest {
         assertThat(findings.sumCounts(Counter.HONEST_REFUSED)).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"late, 100000, 1", "late, 100001, 0", "exceeds_round_trip, 5000000, 1"})
+    void generatorLagExcusesOnlyARefusalForDelay(String reason, long lagMicros, int expectedCount) {
+        fixture.getRound("a").reply = reason;
+        fixture.getRound("a").writeLagUs = lagMicros;
+        fixture.publishRuling("b", "c");
+        Findings findings = checkHistory("");
+        assertThat(findings.sumCounts(Counter.ELIGIBLE_REFUSED)).isEqualTo(expectedCount);
+        assertThat(findings.sumCounts(Counter.REFUSED_AFTER_GENERATOR_LAG)).isEqualTo(1 - expectedCount);
+    }
+
+    @Test
+    void playerWhoLeftIsOwedARulingOnlyIfConnectedLongAfterIt() {
+        fixture.getRound("b").rulingReadAt = 0;
+        fixture.getPlayer("b").leftAt = START_AT + 20_000_000;
+        fixture.getPlayer("b").lastConnectedAt = START_AT + 1_000_000;
+        assertThat(checkHistory("").violations).isEmpty();
+        fixture.getPlayer("b").lastConnectedAt = START_AT + 20_000_000;
+        assertThat(checkHistory("").violations).containsOnlyKeys(Violation.MISSING_DELIVERY);
+    }
+
     @Test
     void unverifiedImpossibleTimeIsCountedSeparately() {
         fixture.getRound("c").reportedUs = 590_000;
