@@ -45,6 +45,7 @@ public final class Node implements AutoCloseable {
     private final NodeConfig config;
     private final ClusterConfig clusterConfig;
     private final ClientSecurityConfig securityConfig;
+    private final ReplicationOptions replicationOptions;
     private final int eventLoopCount;
     private final int maxConnectionCount;
     private final Duration shutdownTimeout;
@@ -55,6 +56,7 @@ public final class Node implements AutoCloseable {
         config = NodeConfig.parse(settings);
         clusterConfig = ClusterConfig.parse(settings);
         securityConfig = ClientSecurityConfig.parse(settings);
+        replicationOptions = ReplicationOptions.parse(settings);
         eventLoopCount =
                 settings.getInt("client.event_loops", Runtime.getRuntime().availableProcessors(), 1, 1024);
         maxConnectionCount = settings.getInt(
@@ -110,7 +112,7 @@ public final class Node implements AutoCloseable {
                 addComponent(new NettyNodeTransport(loadCredentials(), addresses, config.peerSourceAddress(), meters));
         ControlClient control = new ControlClient(clusterConfig, transport, cluster);
         ReplicationService replication =
-                addComponent(new RaftReplicationService(transport, ReplicationOptions.createDefault(), meters));
+                addComponent(new RaftReplicationService(transport, replicationOptions, meters));
 
         LinkRouter router = new LinkRouter(transport, cluster);
         // Replicas start only after the client port has opened, so players are accepted whenever one runs.

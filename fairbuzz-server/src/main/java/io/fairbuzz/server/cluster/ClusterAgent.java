@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterAgent implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterAgent.class);
-    private static final long HEARTBEAT_INTERVAL_MILLIS = 1000;
-    private static final long MIN_HEARTBEAT_INTERVAL_MILLIS = 100;
+    private static final long MAX_RECONCILE_INTERVAL_MILLIS = 2000;
+    private static final long HANDOVER_POLL_MILLIS = 100;
     private static final Duration WAIT_LOG_INTERVAL = Duration.ofSeconds(10);
 
     private final NodeConfig node;
@@ -95,7 +95,7 @@ public final class ClusterAgent implements AutoCloseable {
         LockSupport.unpark(reconcileThread);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (hasDuties() && System.nanoTime() - deadlineNanos < 0 && hasReadyPeer()) {
-            Thread.sleep(MIN_HEARTBEAT_INTERVAL_MILLIS);
+            Thread.sleep(HANDOVER_POLL_MILLIS);
         }
     }
 
@@ -148,7 +148,6 @@ public final class ClusterAgent implements AutoCloseable {
         }
     }
 
-    /** Heartbeats speed up while the node waits for a map change, up to about 300 a second in the whole cluster. */
     private long computeHeartbeatIntervalMillis() {
         ClusterMap map = cache.getMap();
         boolean expectsChange = !recovered
@@ -157,10 +156,9 @@ public final class ClusterAgent implements AutoCloseable {
                         .map(map::findAssignment)
                         .anyMatch(assignment ->
                                 assignment != null && (assignment.move() != null || !assignment.formed()));
-        int nodeCount = Math.max(map.members.size(), cluster.initialNodeCount());
         return expectsChange
-                ? Math.clamp(3L * nodeCount, MIN_HEARTBEAT_INTERVAL_MILLIS, HEARTBEAT_INTERVAL_MILLIS)
-                : HEARTBEAT_INTERVAL_MILLIS;
+                ? Heartbeat.computeMinIntervalMillis(cluster, map)
+                : Heartbeat.computeIntervalMillis(cluster, map);
     }
 
     private void runReconciler() {
@@ -175,7 +173,7 @@ public final class ClusterAgent implements AutoCloseable {
                 replicas.deleteObsoleteReplicas(currentMapVersion);
                 ClusterMap map = cache.getMap();
                 groups.reconcileGroups(map, replicas.getLogs(), map.version == currentMapVersion, gatewayDraining);
-                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2 * HEARTBEAT_INTERVAL_MILLIS));
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MAX_RECONCILE_INTERVAL_MILLIS));
             }
         } catch (IOException | RuntimeException exception) {
             FatalError.halt("cannot apply the cluster map in " + node.dataDirectory(), exception);

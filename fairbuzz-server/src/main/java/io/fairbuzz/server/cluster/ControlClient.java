@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /** Finds the control leader and sends this node's heartbeats and operator requests to it. Thread-safe. */
 public final class ControlClient implements ClusterAdmin {
     static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlClient.class);
 
     private final ClusterConfig config;
@@ -60,12 +60,13 @@ public final class ControlClient implements ClusterAdmin {
      */
     boolean sendHeartbeat(Heartbeat heartbeat) {
         String knownLeader = leader;
+        Duration timeout = Duration.ofMillis(3 * Heartbeat.computeIntervalMillis(config, cache.getMap()));
         byte[] payload = ClusterJson.encodeValue(heartbeat);
         CompletableFuture<@Nullable String> recorder = new CompletableFuture<>();
         List<CompletableFuture<?>> exchanges = new ArrayList<>();
         for (String nodeId : knownLeader != null ? Set.of(knownLeader) : selectContacts(heartbeat)) {
             exchanges.add(transport
-                    .request(nodeId, MessageType.CONTROL, payload, HEARTBEAT_TIMEOUT)
+                    .request(nodeId, MessageType.CONTROL, payload, timeout)
                     // A reply may hold a whole map, which is too much work for a transport thread.
                     .thenAcceptAsync(reply -> handleReply(nodeId, reply, recorder))
                     .whenComplete((_, failure) -> logRefusal(nodeId, failure)));
@@ -131,7 +132,10 @@ public final class ControlClient implements ClusterAdmin {
 
     private void handleReply(String nodeId, byte[] payload, CompletableFuture<@Nullable String> recorder) {
         Heartbeat.Reply reply = ClusterJson.decodeValue(payload, Heartbeat.Reply.class);
-        cache.acceptChanges(reply.changes());
+        if (reply.mapVersion() > cache.getMap().version) {
+            cache.acceptChanges(
+                    reply.changes().stream().map(MapCodec::decodeChange).toList());
+        }
         if (nodeId.equals(reply.controlLeader())) {
             recorder.complete(nodeId);
         } else if (reply.controlLeader() != null) {

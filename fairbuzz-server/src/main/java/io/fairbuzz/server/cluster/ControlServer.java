@@ -5,6 +5,9 @@ import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationException;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class ControlServer {
     private static final int MAX_QUEUED_REQUEST_COUNT = 8192;
 
+    private record VersionRange(long baseVersion, long version) {}
+
+    private final Map<VersionRange, byte[]> encodedChanges = new HashMap<>();
     private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_REQUEST_COUNT);
     private final NodeTransport transport;
     private final MapCache cache;
@@ -92,7 +98,20 @@ final class ControlServer {
         ControlReplica control = replicas.findControlReplica();
         String leader =
                 control != null && control.recordHeartbeat(heartbeat) ? transport.getLocalNodeId() : findOtherLeader();
-        return new Heartbeat.Reply(leader, cache.getChangesAfter(heartbeat.mapVersion()));
+        List<MapChange> changes = cache.getChangesAfter(heartbeat.mapVersion());
+        long newVersion =
+                changes.isEmpty() ? heartbeat.mapVersion() : changes.getLast().version();
+        return new Heartbeat.Reply(
+                leader, newVersion, changes.stream().map(this::encodeChange).toList());
+    }
+
+    /** Every node asks for the same changes, so each is encoded once. */
+    private byte[] encodeChange(MapChange change) {
+        if (encodedChanges.size() > 2 * MapCache.MAX_RECENT_CHANGE_COUNT) {
+            encodedChanges.clear();
+        }
+        return encodedChanges.computeIfAbsent(
+                new VersionRange(change.baseVersion(), change.version()), _ -> MapCodec.encodeChange(change));
     }
 
     private @Nullable String findOtherLeader() {

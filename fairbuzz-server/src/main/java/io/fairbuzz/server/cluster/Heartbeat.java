@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.config.ClusterConfig;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,19 @@ record Heartbeat(
      *
      * @param controlLeader the control leader as far as the answering node knows; its own ID only if it recorded the
      *     heartbeat
+     * @param changes lead to {@code mapVersion}, each in the encoding of {@link MapCodec}
      */
-    record Reply(@Nullable String controlLeader, List<MapChange> changes) {}
+    record Reply(@Nullable String controlLeader, long mapVersion, List<byte[]> changes) {}
+
+    /** Returns the interval of an idle node's heartbeats: 1 s, or what keeps the control leader at 500 a second. */
+    static long computeIntervalMillis(ClusterConfig config, ClusterMap map) {
+        return Math.max(1000, computeMinIntervalMillis(config, map));
+    }
+
+    /** Returns the interval for a node that waits for a map change. */
+    static long computeMinIntervalMillis(ClusterConfig config, ClusterMap map) {
+        return Math.max(100, 2L * Math.max(map.members.size(), config.initialNodeCount()));
+    }
 
     @Nullable
     ReplicaReport findReplica(int shard) {

@@ -10,14 +10,20 @@ import org.jspecify.annotations.Nullable;
  * run, so a pause of the leader is never counted as the silence of another node.
  */
 final class HeartbeatTable {
-    static final long DOWN_TIMEOUT_MILLIS = 5000;
-    /** Extra time for every node to find a new leader and to connect to it. */
-    static final long NEW_LEADER_GRACE_MILLIS = 10_000;
+    /** A node is down after this many heartbeat intervals of silence. */
+    private static final int DOWN_INTERVAL_COUNT = 5;
+    /** Extra intervals for every node to find a new leader and to connect to it. */
+    private static final int NEW_LEADER_INTERVAL_COUNT = 5;
 
     private record Entry(Heartbeat heartbeat, long receivedAtMillis) {}
 
     private final Map<String, Entry> entries = new HashMap<>();
     private long nowMillis;
+    private long intervalMillis = 1000;
+
+    void setHeartbeatInterval(long newIntervalMillis) {
+        intervalMillis = newIntervalMillis;
+    }
 
     void advanceClock(long elapsedMillis) {
         nowMillis += elapsedMillis;
@@ -42,7 +48,8 @@ final class HeartbeatTable {
     /** Returns for how long the node has been down; negative while it is not. */
     long getDownMillis(String nodeId) {
         Entry entry = entries.get(nodeId);
-        return nowMillis - (entry == null ? NEW_LEADER_GRACE_MILLIS : entry.receivedAtMillis) - DOWN_TIMEOUT_MILLIS;
+        long silentSinceMillis = entry == null ? NEW_LEADER_INTERVAL_COUNT * intervalMillis : entry.receivedAtMillis;
+        return nowMillis - silentSinceMillis - DOWN_INTERVAL_COUNT * intervalMillis;
     }
 
     /** Returns null if the node is down or has not reported yet. */

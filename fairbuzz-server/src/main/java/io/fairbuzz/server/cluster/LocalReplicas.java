@@ -8,6 +8,7 @@ import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class LocalReplicas {
     private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
     private volatile @Nullable ControlReplica controlReplica;
     private long reconciledVersion = -1;
+    private Map<Assignment, List<Member>> storedPeers = Map.of();
     private Set<Integer> obsoleteShardIds = Set.of();
 
     LocalReplicas(
@@ -70,8 +72,7 @@ final class LocalReplicas {
             }
             return;
         }
-        // Stored first, so that a restart without the control group finds every replica and its peers.
-        MapFile.writeSnapshot(node.dataDirectory(), map);
+        storeMapIfRelevant(map);
         Set<Integer> unassignedShardIds = new HashSet<>(logs.keySet());
         unassignedShardIds.addAll(services.listStoredShardIds());
         if (Files.exists(getControlDirectory())) {
@@ -105,6 +106,25 @@ final class LocalReplicas {
     boolean isRegistered(ClusterMap map) {
         Member member = map.findMember(node.nodeId());
         return member != null && member.peerAddress().equals(node.peerAdvertise());
+    }
+
+    /**
+     * Stores the map if this node's groups, the control group or their addresses have changed. After a restart, those
+     * nodes supply the rest. Storing every version would cost each node of a large cluster CPU during rounds.
+     */
+    private void storeMapIfRelevant(ClusterMap map) throws IOException {
+        Map<Assignment, List<Member>> peers = new HashMap<>();
+        for (Assignment assignment : map.getAssignments()) {
+            if (assignment.isControlGroup() || assignment.getHosts().contains(node.nodeId())) {
+                peers.put(
+                        assignment,
+                        assignment.getHosts().stream().map(map::findMember).toList());
+            }
+        }
+        if (!peers.equals(storedPeers)) {
+            MapFile.writeSnapshot(node.dataDirectory(), map);
+            storedPeers = peers;
+        }
     }
 
     private void startReplica(int shard, List<String> members) throws IOException {

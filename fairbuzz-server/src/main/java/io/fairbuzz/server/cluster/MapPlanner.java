@@ -70,6 +70,7 @@ final class MapPlanner {
     /** Returns the change that should follow {@code base}, or null if there is none. */
     @Nullable
     MapChange planChange(ClusterMap base) {
+        heartbeats.setHeartbeatInterval(Heartbeat.computeIntervalMillis(config, base));
         MapEditor map = new MapEditor(base);
         updateMembers(base, map);
         if (base.version == 0) {

@@ -1,5 +1,7 @@
 package io.fairbuzz.server.replication;
 
+import io.fairbuzz.server.config.Settings;
+
 /**
  * Settings of this node's replicas.
  *
@@ -10,6 +12,16 @@ package io.fairbuzz.server.replication;
 public record ReplicationOptions(int electionTimeoutMillis, long snapshotLogBytes, long snapshotCopyBytesPerSecond) {
     public static ReplicationOptions createDefault() {
         return new ReplicationOptions(750, 8 << 20, 32 << 20);
+    }
+
+    public static ReplicationOptions parse(Settings settings) {
+        ReplicationOptions defaults = createDefault();
+        long copyMebibytesPerSecond = settings.getInt(
+                "cluster.rebuild_mib_per_s", (int) (defaults.snapshotCopyBytesPerSecond >> 20), 1, 10_000);
+        return new ReplicationOptions(
+                settings.getInt("cluster.election_timeout_ms", defaults.electionTimeoutMillis, 400, 3000),
+                defaults.snapshotLogBytes,
+                copyMebibytesPerSecond << 20);
     }
 
     /** A leader that no quorum has answered for this long steps down. No read relies on it. */
