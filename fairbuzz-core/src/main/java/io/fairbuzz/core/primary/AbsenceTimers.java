@@ -44,12 +44,16 @@ final class AbsenceTimers {
         backlogEndsAt = serviceClock.getServiceTime() + JOIN_BACKLOG_MICROS;
     }
 
+    boolean isBacklogged() {
+        return serviceClock.getServiceTime() < backlogEndsAt;
+    }
+
     void expireTimers(boolean acceptingPlayers) {
         long serviceTime = serviceClock.getServiceTime();
         if (!acceptingPlayers) {
             graceRestartedAt = serviceTime;
         }
-        boolean backlogged = serviceTime < backlogEndsAt;
+        boolean backlogged = isBacklogged();
         List<Player> expired = new ArrayList<>();
         for (Player player : reconnecting) {
             if (player.isReconnectOverdue(serviceTime, graceRestartedAt, backlogged)) {

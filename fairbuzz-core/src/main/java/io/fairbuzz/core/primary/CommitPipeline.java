@@ -1,6 +1,7 @@
 package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.link.LinkTimeouts;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import java.util.ArrayDeque;
@@ -29,14 +30,16 @@ final class CommitPipeline {
         void complete(boolean effective);
     }
 
+    /** {@code recordCount} is the number of records proposed up to the entry's end. */
+    private record AppendedEntry(long recordCount, long appendedAt) {}
+
     private record Callback(long recordCount, Completion completion) {}
 
     private final ReplicaEnvironment environment;
     private final long term;
     private final Queue<Callback> callbacks = new ArrayDeque<>();
 
-    /** {@link #proposedCount} at the end of each uncommitted entry. */
-    private final Queue<Long> entryEnds = new ArrayDeque<>();
+    private final Queue<AppendedEntry> uncommitted = new ArrayDeque<>();
 
     private @Nullable BinaryWriter openEntry;
     private long openEntryDueAt;
@@ -89,14 +92,14 @@ final class CommitPipeline {
     }
 
     void flush(long now) {
-        if (openEntry != null && now >= openEntryDueAt && entryEnds.size() < MAX_ENTRIES_IN_FLIGHT) {
+        if (openEntry != null && now >= openEntryDueAt && uncommitted.size() < MAX_ENTRIES_IN_FLIGHT) {
             appendEntry(openEntry);
         }
     }
 
     void onRecordApplied(boolean effective) {
-        if (++appliedCount == entryEnds.element()) {
-            entryEnds.remove();
+        if (++appliedCount == uncommitted.element().recordCount()) {
+            uncommitted.remove();
         }
         while (!callbacks.isEmpty() && callbacks.element().recordCount() == appliedCount) {
             callbacks.remove().completion().complete(effective);
@@ -107,13 +110,17 @@ final class CommitPipeline {
         return appliedCount == proposedCount && callbacks.isEmpty();
     }
 
+    boolean isStalled(long now) {
+        return !uncommitted.isEmpty() && now - uncommitted.element().appendedAt() > LinkTimeouts.STALL_MICROS;
+    }
+
     boolean isOverloaded() {
-        return entryEnds.size() >= OVERLOAD_ENTRY_COUNT;
+        return uncommitted.size() >= OVERLOAD_ENTRY_COUNT;
     }
 
     private void appendEntry(BinaryWriter entry) {
         openEntry = null;
-        entryEnds.add(proposedCount);
+        uncommitted.add(new AppendedEntry(proposedCount, environment.readClock()));
         environment.appendEntry(term, entry.toByteArray());
     }
 }

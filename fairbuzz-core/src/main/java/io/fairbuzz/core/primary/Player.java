@@ -54,6 +54,9 @@ final class Player {
 
     private boolean lostTimeExcused;
 
+    /** Service time. Until then, a connection that ends may be a join that the client abandoned after an outage. */
+    private long recoveryEndsAt = Long.MIN_VALUE;
+
     Player(PrimaryContext context, PrimaryRoom room, Seat seat) {
         this.context = context;
         this.room = room;
@@ -98,11 +101,19 @@ final class Player {
         link.attachments.put(join.handle(), attachment);
 
         Round round = room.getRound();
-        if (round != null && (lostTimeExcused || context.wasInterruptedSince(getChargedFrom(round)))) {
+        if (round != null
+                && (lostTimeExcused
+                        || absence == Absence.ORPHANED
+                        || isRecovering()
+                        || context.wasInterruptedSince(getChargedFrom(round)))) {
             chargedFrom = context.readClock();
         }
-        if (absence == Absence.ORPHANED && !join.welcomed()) {
-            context.absences.recordOrphanReturn();
+        if (lostTimeExcused) {
+            recoveryEndsAt =
+                    context.serviceClock.getServiceTime() + LinkTimeouts.getReconnectGraceMicros(room.settings);
+            if (!join.welcomed()) {
+                context.absences.recordOrphanReturn();
+            }
         }
         // The replayed connection of a hedged player may be the dead one, while the live one was lost with its gateway.
         if (!join.welcomed() || !hedged) {
@@ -124,7 +135,7 @@ final class Player {
             chargedFrom = Math.max(chargedFrom, context.readClock() - detach.promptAgeMicros());
         }
         if (!attachment.away && !detach.leaving() && absence != Absence.ORPHANED) {
-            startAbsence(Absence.DISCONNECTED);
+            startAbsence((isRecovering() || context.isInterrupted()) ? Absence.ORPHANED : Absence.DISCONNECTED);
         }
         refreshPresence();
     }
@@ -151,8 +162,7 @@ final class Player {
 
     /** Also ends the wait of the open question if a disconnected player's deadline has passed. */
     boolean isReconnectOverdue(long serviceTime, long graceRestartedAt, boolean joinsBacklogged) {
-        if (absence == Absence.DISCONNECTED
-                && context.wasInterruptedSince(context.readClock() - PrimaryContext.TICK_MICROS)) {
+        if (absence == Absence.DISCONNECTED && context.isInterrupted()) {
             // The client's next endpoint may be the node that has stalled.
             absence = Absence.ORPHANED;
         }
@@ -209,6 +219,10 @@ final class Player {
         context.absences.trackPlayer(this, false, false);
         context.pipeline.proposeRecord(new LogRecord.UnseatPlayer(room.id, id));
         room.removePlayer(this);
+    }
+
+    private boolean isRecovering() {
+        return context.serviceClock.getServiceTime() < recoveryEndsAt;
     }
 
     private void startAbsence(Absence kind) {

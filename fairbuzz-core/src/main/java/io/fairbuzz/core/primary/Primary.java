@@ -70,6 +70,10 @@ final class Primary {
         if (now - tickedAt >= PrimaryContext.TICK_MICROS / 2) {
             tickedAt = now;
             checkLinks();
+            if (context.pipeline.isStalled(now) || context.absences.isBacklogged()) {
+                // Clients abandon joins that take too long.
+                context.markInterruption();
+            }
             context.absences.expireTimers(context.environment.isAcceptingPlayers());
         }
         context.changedRounds.removeIf(round -> round.processChanges(now));

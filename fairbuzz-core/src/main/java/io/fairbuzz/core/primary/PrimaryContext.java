@@ -66,6 +66,11 @@ final class PrimaryContext {
         return interruptedAt >= since;
     }
 
+    /** Returns whether the last tick found an interruption. */
+    boolean isInterrupted() {
+        return wasInterruptedSince(readClock() - 2 * TICK_MICROS);
+    }
+
     boolean isSettled(long now) {
         return now >= settledAt;
     }

@@ -44,6 +44,51 @@ class FailoverTest {
     }
 
     @Test
+    void joinAbandonedAfterAnOutageDoesNotEndTheGrace() {
+        shard.openQuestion(1, 600);
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(4000);
+        var abandoned = shard.joinPlayer(shard.gatewayB, "first");
+        shard.advanceMillis(3000);
+        abandoned.session.onClosed(false);
+        shard.advanceMillis(4000);
+        var returned = shard.joinPlayer(shard.gatewayB, "first");
+        returned.sendAnswer(first.prompt, 200);
+        shard.advanceMillis(0);
+        assertThat(returned.frames).endsWith("receipt 200", "ruling 1 winner=first RANKED");
+    }
+
+    @Test
+    void reconnectingAfterAnOutageCannotHoldTheRoomOpen() {
+        shard.openQuestion(1, 600);
+        shard.gatewayA.paused = true;
+        for (int attempt = 0; attempt < 20; attempt++) {
+            shard.joinPlayer(shard.gatewayB, "first").session.onClosed(false);
+            shard.advanceMillis(1000);
+        }
+        assertThat(second.frames).endsWith("ruling 1 winner=null NO_ANSWER");
+    }
+
+    @Test
+    void joinAbandonedDuringASlowCommitDoesNotCountAgainstThePlayer() {
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        shard.commitsHeld = true;
+        second.sendAnswer(300);
+        first.session.onClosed(false);
+        var abandoned = shard.joinPlayer(shard.gatewayB, "first");
+        shard.advanceMillis(4000);
+        abandoned.session.onClosed(false);
+        shard.advanceMillis(500);
+        var returned = shard.joinPlayer(shard.gatewayA, "first");
+        shard.commitsHeld = false;
+        shard.advanceMillis(5);
+        returned.sendAnswer(first.prompt, 200);
+        shard.advanceMillis(0);
+        assertThat(returned.frames).endsWith("receipt 200", "ruling 1 winner=first RANKED");
+    }
+
+    @Test
     void graceEndsAndTheAbandonedSeatExpires() {
         shard.gatewayA.paused = true;
         shard.openQuestion(1, 600);
