@@ -8,27 +8,30 @@ import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RulingSummary;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rooms, closed questions and feed of one shard. A closed question never changes, so any thread may read it.
- *
- * <p>A question's results are stored in pages, ranked players first and in rank order. A question with several pages
- * also has a hash index from player to page, so the cost of a read does not depend on the size of the room.
+ * The rooms, closed questions and feed of one shard. One thread owns it, but a closed question never changes, so any thread may call
+ * {@link #findRuling} and {@link #readRanking}. The cost of a read does not depend on the size of the room.
  */
 public final class Archive {
     /** The version of the keys and values, which the live state and each backup record. */
     public static final int FORMAT_VERSION = 1;
 
-    private static final int PAGE_SIZE = 128;
+    private static final int PAGES_PER_STEP = 32;
     private static final int EXPORT_PAGE_BYTES = 256 * 1024;
 
     private final KeyValueStore store;
+
+    /** Large results, which are stored in steps so that other rooms do not wait. They are read from here until then. */
+    private final Queue<ResultWriter> unfinishedWriters = new ArrayDeque<>();
 
     public Archive(KeyValueStore store) {
         this.store = store;
@@ -42,35 +45,29 @@ public final class Archive {
         return findValue(ArchiveKeys.createRoomKey(roomId), RoomHeader::read);
     }
 
-    /** Stores a closed question. The header follows the results, so a reader that finds it finds them too. */
     public void putRuling(RulingHeader header, List<PlayerResult> results, long feedPosition) {
         String roomId = header.summary().roomId();
         int question = header.summary().question();
-        int pageCount = countPages(header);
-        BinaryWriter[] buckets = new BinaryWriter[pageCount > 1 ? pageCount : 0];
-        Arrays.setAll(buckets, _ -> new BinaryWriter());
-        for (int page = 0; page < pageCount; page++) {
-            List<PlayerResult> pageResults =
-                    results.subList(page * PAGE_SIZE, Math.min(results.size(), (page + 1) * PAGE_SIZE));
-            store.put(
-                    ArchiveKeys.createResultsKey(roomId, question, page),
-                    new BinaryWriter().writeList(pageResults).toByteArray());
-            if (pageCount > 1) {
-                for (PlayerResult result : pageResults) {
-                    long hash = hashPlayerId(result.playerId());
-                    buckets[selectBucket(hash, pageCount)]
-                            .writeNumber(getFingerprint(hash))
-                            .writeNumber(page);
-                }
+        ResultWriter writer = new ResultWriter(header, results);
+        if (!writer.storePages(store, PAGES_PER_STEP)) {
+            synchronized (unfinishedWriters) {
+                unfinishedWriters.add(writer);
             }
-        }
-        for (int bucket = 0; bucket < buckets.length; bucket++) {
-            store.put(ArchiveKeys.createIndexKey(roomId, question, bucket), buckets[bucket].toByteArray());
         }
         store.put(ArchiveKeys.createHeaderKey(roomId, question), header.encode());
         store.put(
                 ArchiveKeys.createFeedKey(feedPosition),
                 new BinaryWriter().writeString(roomId).writeNumber(question).toByteArray());
+    }
+
+    /** Does one step of the writes that {@link #putRuling} left over, and returns whether more remain. */
+    public boolean continueWrites() {
+        synchronized (unfinishedWriters) {
+            if (!unfinishedWriters.isEmpty() && unfinishedWriters.element().storePages(store, PAGES_PER_STEP)) {
+                unfinishedWriters.remove();
+            }
+            return !unfinishedWriters.isEmpty();
+        }
     }
 
     public @Nullable RulingHeader findRuling(String roomId, int question) {
@@ -81,7 +78,7 @@ public final class Archive {
     public List<RankingEntry> readRanking(RulingHeader header, int offset, int limit) {
         int end = (int) Math.min(header.summary().rankedCount(), (long) offset + limit);
         List<RankingEntry> entries = new ArrayList<>();
-        for (int page = offset / PAGE_SIZE; offset + entries.size() < end; page++) {
+        for (int page = offset / ResultPages.PAGE_SIZE; offset + entries.size() < end; page++) {
             for (PlayerResult result : readPage(header, page)) {
                 if (result.rank() > offset && result.rank() <= end) {
                     entries.add(result.toRankingEntry());
@@ -93,16 +90,16 @@ public final class Archive {
 
     /** Returns null for a player who was neither seated at the opening nor bound by an answer. */
     public @Nullable PlayerResult findResult(RulingHeader header, String playerId) {
-        int pageCount = countPages(header);
+        int pageCount = ResultPages.countPages(header);
         if (pageCount <= 1) {
             return pageCount == 0 ? null : findInPage(header, 0, playerId);
         }
-        long hash = hashPlayerId(playerId);
+        finishWrites();
         BinaryReader bucket = requireValue(ArchiveKeys.createIndexKey(
-                header.summary().roomId(), header.summary().question(), selectBucket(hash, pageCount)));
+                header.summary().roomId(), header.summary().question(), ResultPages.selectBucket(playerId, pageCount)));
         PlayerResult result = null;
         while (result == null && bucket.hasRemaining()) {
-            boolean matches = bucket.readLong() == getFingerprint(hash);
+            boolean matches = bucket.readLong() == ResultPages.getFingerprint(playerId);
             int page = bucket.readInt();
             result = matches ? findInPage(header, page, playerId) : null;
         }
@@ -125,6 +122,7 @@ public final class Archive {
     }
 
     public void putLiveState(Encodable state) {
+        finishWrites();
         store.put(
                 ArchiveKeys.createLiveStateKey(),
                 new BinaryWriter().writeByte(FORMAT_VERSION).writeValue(state).toByteArray());
@@ -137,6 +135,7 @@ public final class Archive {
 
     /** Returns the next page of everything but the live state; an empty page is the last. */
     public List<StoredValue> exportValues(byte[] afterKey) {
+        finishWrites();
         return store.scan(afterKey, EXPORT_PAGE_BYTES).stream()
                 .filter(Archive::isExportable)
                 .toList();
@@ -165,6 +164,13 @@ public final class Archive {
     }
 
     private List<PlayerResult> readPage(RulingHeader header, int page) {
+        synchronized (unfinishedWriters) {
+            for (ResultWriter writer : unfinishedWriters) {
+                if (writer.header.equals(header)) {
+                    return writer.getPage(page);
+                }
+            }
+        }
         return requireValue(ArchiveKeys.createResultsKey(
                         header.summary().roomId(), header.summary().question(), page))
                 .readList(PlayerResult::read);
@@ -188,21 +194,7 @@ public final class Archive {
         return !Arrays.equals(value.key(), ArchiveKeys.createLiveStateKey());
     }
 
-    private static int countPages(RulingHeader header) {
-        return Math.ceilDiv(header.resultCount(), PAGE_SIZE);
-    }
-
-    /** {@link String#hashCode} is specified, so it is stable across releases. */
-    private static long hashPlayerId(String playerId) {
-        return playerId.hashCode() * 0x9E3779B97F4A7C15L;
-    }
-
-    private static int selectBucket(long hash, int bucketCount) {
-        return Math.floorMod((int) (hash >>> 18), bucketCount);
-    }
-
-    /** Returns 14 bits, which encode in 2 bytes. */
-    private static long getFingerprint(long hash) {
-        return hash >> 50;
+    private void finishWrites() {
+        while (continueWrites()) {}
     }
 }

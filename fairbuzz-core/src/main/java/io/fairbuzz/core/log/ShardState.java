@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,11 @@ public final class ShardState {
 
     /** Applies a committed record and returns whether it took effect. */
     public boolean applyRecord(LogRecord record) {
+        return applyRecord(record, Ranking::rankAnswers);
+    }
+
+    /** Like {@link #applyRecord(LogRecord)}. Through {@code ranker}, the primary supplies the ranking that it has computed already. */
+    public boolean applyRecord(LogRecord record, BiFunction<String, Question, Ranking> ranker) {
         return switch (record) {
             case LogRecord.CreateRoom create -> createRoom(create);
             case LogRecord.SeatPlayer seat -> updateRoom(seat.roomId(), room -> seatPlayer(room, seat));
@@ -63,7 +69,7 @@ public final class ShardState {
                 Question question = findOpenQuestion(pass.roomId(), pass.question());
                 yield question != null && question.bindPass(pass.playerId());
             }
-            case LogRecord.Ruling ruling -> updateRoom(ruling.roomId(), room -> closeQuestion(room, ruling));
+            case LogRecord.Ruling ruling -> updateRoom(ruling.roomId(), room -> closeQuestion(room, ruling, ranker));
             case LogRecord.ConfirmLeadership _ -> false;
             case LogRecord.ImportValues values -> {
                 rulingCount = Math.max(rulingCount, archive.importValues(values.values()));
@@ -166,12 +172,12 @@ public final class ShardState {
         return true;
     }
 
-    private boolean closeQuestion(Room room, LogRecord.Ruling ruling) {
+    private boolean closeQuestion(Room room, LogRecord.Ruling ruling, BiFunction<String, Question, Ranking> ranker) {
         Question question = room.findOpenQuestion(ruling.question());
         if (question == null || question.getAnswerCount() != ruling.answerCount()) {
             return false;
         }
-        Ranking ranking = Ranking.rankAnswers(room.getId(), question);
+        Ranking ranking = ranker.apply(room.getId(), question);
         RulingSummary summary = ranking.shared().summary();
         if (!summary.digest().equals(ruling.digest()) || summary.cutoffMicros() != ruling.cutoffMicros()) {
             throw new IllegalStateException("this replica computed " + summary + ", but the log holds " + ruling);

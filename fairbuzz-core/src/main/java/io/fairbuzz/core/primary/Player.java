@@ -111,7 +111,8 @@ final class Player {
         if (lostTimeExcused) {
             recoveryEndsAt =
                     context.serviceClock.getServiceTime() + LinkTimeouts.getReconnectGraceMicros(room.settings);
-            if (absence == Absence.ORPHANED && !join.welcomed()) { context.absences.recordOrphanReturn();
+            if (absence == Absence.ORPHANED && !join.welcomed()) {
+                context.absences.recordOrphanReturn();
             }
         }
         // The replayed connection of a hedged player may be the dead one, while the live one was lost with its gateway.

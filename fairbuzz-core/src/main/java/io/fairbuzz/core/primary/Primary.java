@@ -1,5 +1,7 @@
 package io.fairbuzz.core.primary;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.link.GatewayMessage;
@@ -37,8 +39,12 @@ final class Primary {
         return context.term;
     }
 
-    void onRecordApplied(boolean effective) {
+    /** Applies the oldest uncommitted record of this term, and returns whether it took effect. */
+    boolean applyRecord(LogRecord record) {
+        boolean effective = context.state.applyRecord(
+                record, (roomId, _) -> requireNonNull(context.proposedRankings.remove(roomId)));
         context.pipeline.onRecordApplied(effective);
+        return effective;
     }
 
     void submitRequest(HostRequest request, Consumer<HostReply> reply) {

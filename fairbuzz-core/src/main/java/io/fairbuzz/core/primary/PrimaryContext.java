@@ -1,8 +1,10 @@
 package io.fairbuzz.core.primary;
 
+import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.timing.ServiceClock;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -27,6 +29,9 @@ final class PrimaryContext {
     final ServiceClock serviceClock;
     final AbsenceTimers absences;
     final Map<String, PrimaryRoom> rooms = new LinkedHashMap<>();
+
+    /** By room, for each uncommitted ruling. */
+    final Map<String, Ranking> proposedRankings = new HashMap<>();
 
     /** Rounds that may be able to close, or that have a cutoff to announce. */
     final Set<Round> changedRounds = new LinkedHashSet<>();

@@ -206,6 +206,7 @@ final class Round {
     private void proposeRuling(long now) {
         closed = true;
         Ranking ranking = Ranking.rankAnswers(room.id, decided);
+        context.proposedRankings.put(room.id, ranking);
         CloseEvidence evidence = new CloseEvidence(
                 findCloseReason(),
                 age.getMinMicros(now),

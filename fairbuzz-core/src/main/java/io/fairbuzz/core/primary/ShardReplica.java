@@ -47,14 +47,11 @@ public final class ShardReplica {
         long now = environment.readClock();
 
         for (LogRecord record : entry.records()) {
-            boolean effective = state.applyRecord(record);
+            boolean effective = primary == null ? state.applyRecord(record) : primary.applyRecord(record);
             if (effective && record instanceof LogRecord.OpenQuestion open && !replayed) {
                 openedAtByRoom.put(open.roomId(), now);
             } else if (effective && record instanceof LogRecord.Ruling ruling) {
                 openedAtByRoom.remove(ruling.roomId());
-            }
-            if (primary != null) {
-                primary.onRecordApplied(effective);
             }
         }
     }
@@ -102,7 +99,8 @@ public final class ShardReplica {
 
     /** Runs the due timers, sends the queued messages, proposes the queued records, and returns the microseconds until the next call is due. */
     public long flush() {
-        return primary == null ? Long.MAX_VALUE : primary.flush();
+        long intervalMicros = primary == null ? Long.MAX_VALUE : primary.flush();
+        return state.getArchive().continueWrites() ? 0 : intervalMicros;
     }
 
     public ShardState getState() {

@@ -98,8 +98,7 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
             if (!entries.isEmpty()) {
                 replica.applyEntry(1, entries.remove(), false);
             }
-            replica.flush();
-            busy = !entries.isEmpty();
+            busy = replica.flush() == 0 || !entries.isEmpty();
             longestStepNanos = Math.max(longestStepNanos, System.nanoTime() - startedAt);
         }
     }

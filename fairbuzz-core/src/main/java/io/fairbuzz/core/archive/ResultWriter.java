@@ -1,0 +1,55 @@
+package io.fairbuzz.core.archive;
+
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.model.PlayerResult;
+import java.util.Arrays;
+import java.util.List;
+
+/** Stores one question's results in the layout of {@link ResultPages}, a page at a time. */
+final class ResultWriter {
+    final RulingHeader header;
+
+    private final List<PlayerResult> results;
+    private final int pageCount;
+    private final BinaryWriter[] buckets;
+    private int nextPage;
+
+    ResultWriter(RulingHeader header, List<PlayerResult> results) {
+        this.header = header;
+        this.results = results;
+        this.pageCount = ResultPages.countPages(header);
+        this.buckets = new BinaryWriter[pageCount > 1 ? pageCount : 0];
+        Arrays.setAll(buckets, _ -> new BinaryWriter());
+    }
+
+    /** Stores up to {@code maxPageCount} further pages, and returns whether the results are now complete. */
+    boolean storePages(KeyValueStore store, int maxPageCount) {
+        String roomId = header.summary().roomId();
+        int question = header.summary().question();
+        for (int count = 0; count < maxPageCount && nextPage < pageCount; count++, nextPage++) {
+            store.put(
+                    ArchiveKeys.createResultsKey(roomId, question, nextPage),
+                    new BinaryWriter().writeList(getPage(nextPage)).toByteArray());
+            if (pageCount > 1) {
+                for (PlayerResult result : getPage(nextPage)) {
+                    buckets[ResultPages.selectBucket(result.playerId(), pageCount)]
+                            .writeNumber(ResultPages.getFingerprint(result.playerId()))
+                            .writeNumber(nextPage);
+                }
+            }
+        }
+        if (nextPage < pageCount) {
+            return false;
+        }
+        for (int bucket = 0; bucket < buckets.length; bucket++) {
+            store.put(ArchiveKeys.createIndexKey(roomId, question, bucket), buckets[bucket].toByteArray());
+        }
+        return true;
+    }
+
+    /** For any thread. */
+    List<PlayerResult> getPage(int page) {
+        return results.subList(
+                page * ResultPages.PAGE_SIZE, Math.min(results.size(), (page + 1) * ResultPages.PAGE_SIZE));
+    }
+}
