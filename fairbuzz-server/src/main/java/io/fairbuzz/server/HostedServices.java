@@ -8,9 +8,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
-/** Presents a node's shard host and client port to its cluster agent. */
-record HostedServices(ShardHost shards, ClientPort clientPort) implements NodeServices {
+/** Presents a node's shard host and client port to its cluster agent. {@code clientPort} completes once it is open. */
+record HostedServices(ShardHost shards, CompletableFuture<ClientPort> clientPort) implements NodeServices {
     @Override
     public ReplicatedLog startReplica(int shard, List<String> members) {
         shards.startReplica(shard, members);
@@ -39,11 +40,13 @@ record HostedServices(ShardHost shards, ClientPort clientPort) implements NodeSe
 
     @Override
     public int getPlayerCount() {
-        return clientPort.getPlayerConnectionCount();
+        return clientPort.isDone() ? clientPort.join().getPlayerConnectionCount() : 0;
     }
 
     @Override
     public void setDraining(boolean draining) {
-        clientPort.setDraining(draining);
+        if (clientPort.isDone()) {
+            clientPort.join().setDraining(draining);
+        }
     }
 }

@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,12 @@ import org.slf4j.LoggerFactory;
 /** Assembles the components of one node, and closes them in reverse order. */
 public final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    /**
+     * The client port opens after recovery, because reconnecting players would take the CPU that recovery needs. If
+     * recovery waits for other nodes, it opens after this delay, to serve /healthz and the shards of other nodes.
+     */
+    private static final Duration MAX_CLIENT_PORT_DELAY = Duration.ofSeconds(6);
 
     private final NodeConfig config;
     private final ClusterConfig clusterConfig;
@@ -66,7 +73,7 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Returns once both ports are bound; the node then joins the cluster in the background.
+     * Returns once both ports are bound; the node may still be joining the cluster.
      *
      * @param peerRoutes addresses to use in place of those that other nodes advertise, by node ID
      */
@@ -115,9 +122,14 @@ public final class Node implements AutoCloseable {
                 addComponent(new RaftReplicationService(transport, replicationOptions, meters));
 
         LinkRouter router = new LinkRouter(transport, cluster);
-        // Replicas start only after the client port has opened, so players are accepted whenever one runs.
+        CompletableFuture<ClientPort> openClientPort = new CompletableFuture<>();
         ShardHost shards = addComponent(new ShardHost(
-                config.dataDirectory().resolve("shards"), replication, router, cluster, () -> true, meters));
+                config.dataDirectory().resolve("shards"),
+                replication,
+                router,
+                cluster,
+                openClientPort::isDone,
+                meters));
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, cluster, shards));
 
         HostApi hostApi =
@@ -130,9 +142,6 @@ public final class Node implements AutoCloseable {
                 security.getTlsContextSupplier(),
                 hostApi::configurePipeline,
                 meters);
-        ClientPort clientPort = addComponent(ClientPort.start(
-                portOptions, router, security, (roomId, _) -> endpoints.selectEndpoints(roomId, config.nodeId())));
-        transport.addDisconnectListener(clientPort::onNodeDisconnected);
 
         ClusterAgent newAgent = addComponent(new ClusterAgent(
                 config,
@@ -142,9 +151,14 @@ public final class Node implements AutoCloseable {
                 control,
                 transport,
                 replication,
-                new HostedServices(shards, clientPort)));
+                new HostedServices(shards, openClientPort)));
         transport.listen(peerAddress);
         newAgent.joinCluster();
+        newAgent.waitForRecovery(MAX_CLIENT_PORT_DELAY);
+        ClientPort clientPort = addComponent(ClientPort.start(
+                portOptions, router, security, (roomId, _) -> endpoints.selectEndpoints(roomId, config.nodeId())));
+        transport.addDisconnectListener(clientPort::onNodeDisconnected);
+        openClientPort.complete(clientPort);
         agent = newAgent;
         LOGGER.info(
                 "Node {} listens on {} for clients and on {} for nodes",

@@ -48,7 +48,7 @@ public final class ClusterAgent implements AutoCloseable {
     /** The map version after the last heartbeat if the control leader recorded that, otherwise -1. */
     private volatile long currentMapVersion = -1;
 
-    private volatile boolean recovered;
+    private final CompletableFuture<Void> recovery = new CompletableFuture<>();
     private volatile boolean stopping;
     private volatile boolean closed;
 
@@ -82,7 +82,14 @@ public final class ClusterAgent implements AutoCloseable {
 
     /** Returns whether the node has joined and caught up since it started, and is neither draining nor stopping. */
     public boolean isReady() {
-        return recovered && !isLeaving();
+        return recovery.isDone() && !isLeaving();
+    }
+
+    /** Blocks until the node has joined and caught up, or {@code timeout} has passed. */
+    public void waitForRecovery(Duration timeout) {
+        recovery.copy()
+                .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /**
@@ -134,10 +141,10 @@ public final class ClusterAgent implements AutoCloseable {
         while (!closed) {
             currentMapVersion = client.sendHeartbeat(createHeartbeat()) ? cache.getMap().version : -1;
             LockSupport.unpark(reconcileThread);
-            if (!recovered) {
+            if (!recovery.isDone()) {
                 String obstacle = Readiness.findObstacle(node.nodeId(), cluster, cache.getMap(), replicas);
                 if (obstacle == null) {
-                    recovered = true;
+                    recovery.complete(null);
                     LOGGER.info("Node {} has joined the cluster and recovered", node.nodeId());
                 } else if (System.nanoTime() - nextLogNanos > 0) {
                     nextLogNanos = System.nanoTime() + WAIT_LOG_INTERVAL.toNanos();
@@ -150,7 +157,7 @@ public final class ClusterAgent implements AutoCloseable {
 
     private long computeHeartbeatIntervalMillis() {
         ClusterMap map = cache.getMap();
-        boolean expectsChange = !recovered
+        boolean expectsChange = !recovery.isDone()
                 || stopping
                 || replicas.getLogs().keySet().stream()
                         .map(map::findAssignment)
@@ -162,17 +169,15 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     private void runReconciler() {
-        boolean gatewayDraining = false;
+
         try {
             while (!closed) {
-                if (gatewayDraining != isLeaving()) {
-                    gatewayDraining = !gatewayDraining;
-                    services.setDraining(gatewayDraining);
-                }
+                boolean leaving = isLeaving();
+                services.setDraining(leaving);
                 replicas.reconcileReplicas();
                 replicas.deleteObsoleteReplicas(currentMapVersion);
                 ClusterMap map = cache.getMap();
-                groups.reconcileGroups(map, replicas.getLogs(), map.version == currentMapVersion, gatewayDraining);
+                groups.reconcileGroups(map, replicas.getLogs(), map.version == currentMapVersion, leaving);
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(MAX_RECONCILE_INTERVAL_MILLIS));
             }
         } catch (IOException | RuntimeException exception) {
@@ -197,7 +202,7 @@ public final class ClusterAgent implements AutoCloseable {
         Member member = new Member(
                 node.nodeId(), node.clientUrl(), node.peerAdvertise(), node.machine(), node.zone(), !stopping, false);
         return new Heartbeat(
-                member, map.clusterId, map.version, recovered && !stopping, services.getPlayerCount(), reports);
+                member, map.clusterId, map.version, recovery.isDone() && !stopping, services.getPlayerCount(), reports);
     }
 
     private boolean isLeaving() {
