@@ -36,7 +36,7 @@ public final class Gateway {
      */
     public Gateway(
             long gatewayId, LongSupplier clock, StampSigner stamps, ShardNetwork network, IsolationDetector isolation) {
-        context = new GatewayContext(gatewayId, clock, stamps, network, IDLE_TICK_MICROS);
+        context = new GatewayContext(gatewayId, clock, stamps, network, isolation, IDLE_TICK_MICROS);
         liveness = new LivenessMonitor(context, isolation);
     }
 
@@ -78,6 +78,7 @@ public final class Gateway {
      */
     public long tick(long drainedAt, boolean busy) {
         long now = context.readClock();
+        context.isolation.recordFrame(context.lastFrameAt);
         liveness.tick(now, drainedAt, busy);
         if (!liveness.isIsolated()) {
             for (GatewayRoom room : context.openRooms) {

@@ -13,6 +13,10 @@ final class GatewayContext {
     final StampSigner stamps;
     final ShardNetwork network;
     final ServiceClock serviceClock;
+    final IsolationDetector isolation;
+
+    /** The earliest possible arrival of the last frame on any connection. */
+    long lastFrameAt = Long.MIN_VALUE;
 
     /** Rooms with an open question. */
     final Set<GatewayRoom> openRooms = new LinkedHashSet<>();
@@ -23,7 +27,13 @@ final class GatewayContext {
     private final LongSupplier clock;
 
     GatewayContext(
-            long gatewayId, LongSupplier clock, StampSigner stamps, ShardNetwork network, long tickIntervalMicros) {
+            long gatewayId,
+            LongSupplier clock,
+            StampSigner stamps,
+            ShardNetwork network,
+            IsolationDetector isolation,
+            long tickIntervalMicros) {
+        this.isolation = isolation;
         this.gatewayId = gatewayId;
         this.clock = clock;
         this.stamps = stamps;

@@ -125,7 +125,9 @@ final class GatewayRoom {
                 delivery.overdueProbeSent = true;
                 element.session().sendPing();
             }
-            if (overdueMicros > delivery.allowanceMicros) {
+            if (overdueMicros > delivery.allowanceMicros
+                    && context.isolation.confirmReachable(
+                            delivery.chargedFrom + cutoffMicros + delivery.allowanceMicros)) {
                 reportExpiry(element.session(), delivery, true);
             } else {
                 scheduleCheck(delivery);

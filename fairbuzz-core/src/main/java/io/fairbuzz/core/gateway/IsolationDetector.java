@@ -1,7 +1,9 @@
 package io.fairbuzz.core.gateway;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Tells a node that is cut off from its clients from clients that vanished one by one. The gateways of a process
@@ -14,6 +16,7 @@ public final class IsolationDetector {
     /** A connection is responsive for this long after a frame. It exceeds the gap that a 900 ms handoff causes. */
     static final long RESPONSIVE_MICROS = 1_000_000;
 
+    private static final long PROOF_VALIDITY_MICROS = 100_000;
     private static final int MIN_SILENT_COUNT = 4;
     private static final int MIN_SILENT_RATIO = 10;
 
@@ -27,6 +30,31 @@ public final class IsolationDetector {
     record Census(int silentCount, int activeCount, int responsiveCount) {}
 
     private final Map<Long, Census> censusByGateway = new HashMap<>();
+    private final Set<Long> gatewaysAskedToProbe = new HashSet<>();
+    private int connectionCount;
+    private long lastFrameAt = Long.MIN_VALUE;
+    private boolean suspected;
+
+    synchronized void countConnections(int change) {
+        connectionCount += change;
+    }
+
+    /** Records that a client's frame reached the node after {@code arrivedEarliest}. */
+    synchronized void recordFrame(long arrivedEarliest) {
+        lastFrameAt = Math.max(lastFrameAt, arrivedEarliest);
+    }
+
+    /**
+     * Returns whether clients could still reach the node at about {@code deadline}; if that is open, it has idle
+     * connections probed. An outage that begins just before a deadline is detected only after it.
+     */
+    synchronized boolean confirmReachable(long deadline) {
+        if (connectionCount < MIN_SILENT_COUNT || (!suspected && lastFrameAt >= deadline - PROOF_VALIDITY_MICROS)) {
+            return true;
+        }
+        gatewaysAskedToProbe.addAll(censusByGateway.keySet());
+        return false;
+    }
 
     /** Replaces the gateway's counts and returns the verdict for the whole process. */
     synchronized Verdict reportCensus(long gatewayId, Census census) {
@@ -39,8 +67,9 @@ public final class IsolationDetector {
             activeCount += part.activeCount();
             responsiveCount += part.responsiveCount();
         }
-        if (silentCount < Math.max(MIN_SILENT_COUNT, MIN_SILENT_RATIO * activeCount)) {
-            return Verdict.CONNECTED;
+        suspected = silentCount >= Math.max(MIN_SILENT_COUNT, MIN_SILENT_RATIO * activeCount);
+        if (!suspected) {
+            return gatewaysAskedToProbe.remove(gatewayId) ? Verdict.SUSPECTED : Verdict.CONNECTED;
         }
         return silentCount < MIN_SILENT_RATIO * responsiveCount ? Verdict.SUSPECTED : Verdict.ISOLATED;
     }

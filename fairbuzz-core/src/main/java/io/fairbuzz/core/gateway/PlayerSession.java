@@ -78,7 +78,7 @@ public final class PlayerSession {
     }
 
     public void onPong(long id, long arrivedEarliest, long arrivedLatest) {
-        if (acceptFrame(arrivedLatest)) {
+        if (acceptFrame(arrivedEarliest, arrivedLatest)) {
             prober.recordPong(id, arrivedEarliest, arrivedLatest);
             raiseAllowance(arrivedLatest);
         }
@@ -86,7 +86,7 @@ public final class PlayerSession {
 
     public void onDisplayed(int question, long arrivedEarliest, long arrivedLatest) {
         PromptDelivery current = findDelivery(question);
-        if (acceptFrame(arrivedLatest) && current != null && !current.displayed) {
+        if (acceptFrame(arrivedEarliest, arrivedLatest) && current != null && !current.displayed) {
             current.displayed = true;
             prober.estimator.addSample(
                     arrivedLatest, arrivedEarliest - current.sentLatest, arrivedLatest - current.sentEarliest);
@@ -101,7 +101,7 @@ public final class PlayerSession {
             @Nullable String choice,
             long arrivedEarliest,
             long arrivedLatest) {
-        if (!acceptFrame(arrivedLatest)) {
+        if (!acceptFrame(arrivedEarliest, arrivedLatest)) {
             return;
         }
         PromptDelivery current = findDelivery(question);
@@ -121,7 +121,7 @@ public final class PlayerSession {
     }
 
     public void onPass(int question, long arrivedEarliest, long arrivedLatest) {
-        if (acceptFrame(arrivedLatest)) {
+        if (acceptFrame(arrivedEarliest, arrivedLatest)) {
             addSubmission(new Submission(++lastSubmissionId, question, "", null, arrivedEarliest, arrivedLatest));
         }
     }
@@ -299,13 +299,14 @@ public final class PlayerSession {
         }
     }
 
-    private boolean acceptFrame(long arrivedLatest) {
+    private boolean acceptFrame(long arrivedEarliest, long arrivedLatest) {
         if (open) {
             context.serviceClock.advance(arrivedLatest);
             if (prober.isSilenceExcused() && delivery != null) {
                 // TCP retransmission ends an outage at a different time for each connection.
                 delivery.chargedFrom = arrivedLatest;
             }
+            context.lastFrameAt = arrivedEarliest;
             prober.recordFrame(arrivedLatest);
             setAway(false);
         }

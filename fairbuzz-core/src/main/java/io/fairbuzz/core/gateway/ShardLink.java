@@ -54,13 +54,16 @@ final class ShardLink {
             locator.probeReplicas(lastReceivedAt);
         }
         sessions.put(session.handle, session);
+        context.isolation.countConnections(1);
         session.room.sessions.add(session);
         session.sendJoin();
     }
 
     void removeSession(PlayerSession session) {
         GatewayRoom room = session.room;
-        sessions.remove(session.handle);
+        if (sessions.remove(session.handle) != null) {
+            context.isolation.countConnections(-1);
+        }
         if (room.sessions.remove(session) && room.sessions.isEmpty()) {
             rooms.remove(room.roomId);
             context.openRooms.remove(room);

@@ -6,6 +6,8 @@ import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest {
     final ShardFixture shard = new ShardFixture();
@@ -125,12 +127,14 @@ class FailoverTest {
         assertThat(second.frames).containsExactly("welcome");
     }
 
-    @Test
-    void gatewayCutOffFromItsClientsExpiresNobody() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1100, 1650})
+    void gatewayCutOffFromItsClientsExpiresNobody(int cutMillis) {
         var others = IntStream.range(0, 5)
                 .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
                 .toList();
         shard.openQuestion(1, 600);
+        shard.advanceMillis(cutMillis);
         first.silent = true;
         others.forEach(connection -> connection.silent = true);
         shard.advanceMillis(4500);
