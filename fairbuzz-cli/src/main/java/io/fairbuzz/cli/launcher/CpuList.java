@@ -1,5 +1,8 @@
 package io.fairbuzz.cli.launcher;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,8 +33,21 @@ public final class CpuList {
         return List.copyOf(cpus);
     }
 
+    /** Returns the CPUs that this process may use, or an empty list on a system without {@code /proc}. */
+    public static List<Integer> readAllowedCpus() throws IOException {
+        Path statusFile = Path.of("/proc/self/status");
+        if (!Files.exists(statusFile)) {
+            return List.of();
+        }
+        String prefix = "Cpus_allowed_list:";
+        return Files.readAllLines(statusFile).stream()
+                .filter(line -> line.startsWith(prefix))
+                .flatMap(line -> parse(line.substring(prefix.length())).stream())
+                .toList();
+    }
+
     /** Returns the contiguous share of node {@code nodeIndex}. With fewer CPUs than nodes, nodes share a CPU. */
-    static List<Integer> selectShare(List<Integer> cpus, int nodeIndex, int nodeCount) {
+    public static List<Integer> selectShare(List<Integer> cpus, int nodeIndex, int nodeCount) {
         if (cpus.isEmpty()) {
             return cpus;
         }

@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
         subcommands = {CreateRoomsCommand.class, WorkerCommand.class, MergeCommand.class})
 public final class LoadCommand implements Callable<Integer> {
     private static final int DEFAULT_NODE_COUNT = 3;
+    private static final int MAX_THREADS_PER_WORKER = 8;
 
     @Mixin
     private final WorkloadOptions options = new WorkloadOptions();
@@ -89,12 +90,17 @@ public final class LoadCommand implements Callable<Integer> {
 
     private Report runWorkload(OutputDirectory output, Path manifestFile) throws IOException, InterruptedException {
         List<Integer> cpus = listWorkerCpus();
-        int cpuCount = cpus.isEmpty() ? Runtime.getRuntime().availableProcessors() / 2 : cpus.size();
-        Coordinator.WorkerCommandBuilder commandBuilder = (workerIndex, roomIds) -> options.buildWorkerCommand(
-                output.workload(),
-                cpus,
-                WorkerCommand.listArguments(
-                        manifestFile, workerIndex, roomIds, Math.clamp(cpuCount / output.workerCount(), 1, 8)));
+        Coordinator.WorkerCommandBuilder commandBuilder = (workerIndex, roomIds) -> {
+            List<Integer> share = CpuList.selectShare(cpus, workerIndex, output.workerCount());
+            int cpuCount = share.isEmpty()
+                    ? Runtime.getRuntime().availableProcessors() / 2 / output.workerCount()
+                    : share.size();
+            int threadCount = Math.clamp(cpuCount, 1, MAX_THREADS_PER_WORKER);
+            return options.buildWorkerCommand(
+                    output.workload(),
+                    share,
+                    WorkerCommand.listArguments(manifestFile, workerIndex, roomIds, threadCount));
+        };
         boolean keepsCluster = options.manifestFile != null;
         return new Coordinator(
                         output,
@@ -111,11 +117,8 @@ public final class LoadCommand implements Callable<Integer> {
         if (serverCpus == null) {
             return List.of();
         }
-        String prefix = "Cpus_allowed_list:";
         List<Integer> nodeCpus = CpuList.parse(serverCpus);
-        return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                .filter(line -> line.startsWith(prefix))
-                .flatMap(line -> CpuList.parse(line.substring(prefix.length())).stream())
+        return CpuList.readAllowedCpus().stream()
                 .filter(cpu -> !nodeCpus.contains(cpu))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package io.fairbuzz.cli.load;
 
+import io.fairbuzz.cli.launcher.CpuList;
 import io.fairbuzz.loadtest.check.Findings;
 import io.fairbuzz.loadtest.generator.WorkerOptions;
 import io.fairbuzz.loadtest.generator.WorkerRunner;
@@ -69,9 +70,16 @@ final class WorkerCommand implements Callable<Integer> {
             return runChildProcess(workload);
         }
         BlockingQueue<String> parentLines = followParent();
+        List<Integer> cpus = CpuList.readAllowedCpus();
         WorkerRunner runner = new WorkerRunner(
                 new WorkerOptions(
-                        workload, options.readCluster(), workerIndex, output.workerCount(), roomIds, threadCount),
+                        workload,
+                        options.readCluster(),
+                        workerIndex,
+                        output.workerCount(),
+                        roomIds,
+                        threadCount,
+                        cpus.size() == threadCount ? cpus : List.of()),
                 output.path());
         if (startEpochSeconds == null) {
             runner.runCoordinated(parentLines, System.out::println);

@@ -16,6 +16,7 @@ final class SessionConnections {
     private static final long ANSWER_FRAME_MICROS = PlayerProtocol.ANSWER_FRAME_INTERVAL_MILLIS * 1000L;
     private static final long MAX_BACKOFF_MICROS = PlayerProtocol.MAX_BACKOFF_MILLIS * 1000L;
     private static final long BASE_BACKOFF_MICROS = 25_000;
+    private static final long MAX_HEDGE_BACKOFF_MICROS = 4_000_000;
 
     /** Covers the three round trips of a join on a 900 ms link. Multiplied by the number of connections. */
     private static final long JOIN_TIMEOUT_MICROS = 3_000_000;
@@ -32,6 +33,7 @@ final class SessionConnections {
     private List<String> endpoints;
     private int nextEndpointIndex;
     private int failureCount;
+    private int failedHedgeCount;
     private long lastFailureMicros;
     private long reconnectMicros = Long.MIN_VALUE;
     private long timerMicros = NEVER;
@@ -94,6 +96,7 @@ final class SessionConnections {
     }
 
     void closeOthers(@Nullable Entry retained, int closeCode) {
+        failedHedgeCount = 0;
         for (int index = entries.size() - 1; index >= 0; index--) {
             if (entries.get(index) != retained) {
                 entries.get(index).close(closeCode);
@@ -150,14 +153,24 @@ final class SessionConnections {
 
     private void handleConnectionEnd(Entry entry) {
         long nowMicros = scheduler.getTimeMicros();
-        // A server that welcomes and then closes at once does not reset the backoff.
-        if (entry.welcomed && nowMicros - lastFailureMicros > 2 * MAX_BACKOFF_MICROS) {
-            failureCount = 0;
+        long limitMicros;
+        if (!entry.welcomed && getCurrentEndpoint() != null) {
+            // If every other endpoint refuses a hedge, the cause is probably overload, which quick retries would add
+            // to.
+            failedHedgeCount++;
+            limitMicros = failedHedgeCount % Math.max(1, endpoints.size() - 1) == 0 ? MAX_HEDGE_BACKOFF_MICROS : 0;
+        } else {
+            // A server that welcomes and then closes at once does not reset the backoff.
+            if (entry.welcomed && nowMicros - lastFailureMicros > 2 * MAX_BACKOFF_MICROS) {
+                failureCount = 0;
+            }
+            limitMicros = failureCount == 0
+                    ? 0
+                    : Math.min(MAX_BACKOFF_MICROS, BASE_BACKOFF_MICROS << Math.min(failureCount, 10));
+            failureCount++;
+            lastFailureMicros = nowMicros;
         }
-        long limitMicros = Math.min(MAX_BACKOFF_MICROS, BASE_BACKOFF_MICROS << Math.min(failureCount, 10));
-        reconnectMicros = nowMicros + (failureCount == 0 ? 0 : random.nextLong(limitMicros / 2, limitMicros + 1));
-        failureCount++;
-        lastFailureMicros = nowMicros;
+        reconnectMicros = nowMicros + random.nextLong(limitMicros / 2, limitMicros + 1);
         connectIfDue();
     }
 

@@ -124,6 +124,17 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     }
 
     @Test
+    void waitsLongerOnceEveryOtherEndpointHasRefusedAHedge() {
+        advanceMillis(3000);
+        connections.get(1).listener.onClose(CloseCodes.TRY_NEXT_ENDPOINT);
+        connections.get(2).listener.onClose(CloseCodes.TRY_NEXT_ENDPOINT);
+        advanceMillis(1999);
+        assertThat(connections).hasSize(3);
+        first.listener.onClose(Connection.ABNORMAL_CLOSURE);
+        assertThat(connections).hasSize(4);
+    }
+
+    @Test
     void reconnectsAtOnceThenBacksOffWithJitterToOneSecond() {
         List<Long> delaysMicros = new ArrayList<>();
         for (int attempt = 1; attempt <= 30; attempt++) {

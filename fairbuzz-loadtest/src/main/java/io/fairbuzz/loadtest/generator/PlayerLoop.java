@@ -14,8 +14,10 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.spi.SelectorProvider;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +39,8 @@ final class PlayerLoop implements Scheduler {
 
     private static final long UNKNOWN_START_DELAY_MICROS = 86_400_000_000L;
 
-    private final PollStrategy pollStrategy = new PollStrategy();
+    private final ReadLagMonitor readLagMonitor = new ReadLagMonitor();
+    private final PollStrategy pollStrategy = new PollStrategy(readLagMonitor);
     private final EventLoop eventLoop;
     private final EventLoopScheduler timers;
     private final WebSocketConnector connector;
@@ -53,6 +56,7 @@ final class PlayerLoop implements Scheduler {
                 new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("players", true), ioHandlers).next();
         this.timers = new EventLoopScheduler(eventLoop, RunClock::getTimeMicros);
         this.connector = new WebSocketConnector(eventLoop);
+        readLagMonitor.startMonitoring(eventLoop);
         connector.setDecoder(new RulingCache());
         connector.setPipelineCustomizer(SocketIoFraming::installIfRequired);
         Path certificatesFile = options.cluster().getTrustedCertificatesFile();
@@ -100,11 +104,27 @@ final class PlayerLoop implements Scheduler {
         }
     }
 
-    private void runTick() {
-        timers.scheduleAt(pollStrategy.recordTick(), this::runTick);
+    ReadLagMonitor getReadLagMonitor() {
+        return readLagMonitor;
     }
 
     // The methods below may be called from any thread.
+
+    /** Without affinity, Linux often runs two loops that wake together on one CPU while another CPU is idle. */
+    void pinThread(int cpu) throws IOException {
+        Path thread = eventLoop
+                .submit(() -> Files.readSymbolicLink(Path.of("/proc/thread-self")))
+                .syncUninterruptibly()
+                .getNow();
+        Process process = new ProcessBuilder(
+                        "taskset", "-p", "-c", String.valueOf(cpu), String.valueOf(thread.getFileName()))
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException("taskset failed to pin an event loop to cpu=" + cpu);
+        }
+    }
 
     void addPlayer(SimulatedPlayer player) {
         eventLoop.execute(() -> players.add(player));
@@ -120,10 +140,7 @@ final class PlayerLoop implements Scheduler {
     }
 
     void scheduleRounds(long firstRoundAt) {
-        eventLoop.execute(() -> {
-            startAt = firstRoundAt;
-            runTick();
-        });
+        eventLoop.execute(() -> startAt = firstRoundAt);
         visitPlayers(SimulatedPlayer::scheduleEvents);
     }
 

@@ -67,7 +67,7 @@ final class PlayerRecorder implements LinkObserver {
     @Override
     public void onRead(DelayedConnection connection, ServerMessage message, long delayMicros) {
         long readAt = RunClock.getTimeMicros();
-        long readLagMicros = loop.getPollStrategy().computeReadLagMicros(readAt);
+        long readLagMicros = loop.getReadLagMonitor().computeReadLagMicros(readAt);
         recordStall(readAt, delayMicros);
         switch (message) {
             case ServerMessage.Welcome _ ->
@@ -140,7 +140,8 @@ final class PlayerRecorder implements LinkObserver {
     }
 
     private void recordLoopStall(RoundRecord record, long readAt) {
-        record.loopStallUs = Math.max(record.loopStallUs, loop.getPollStrategy().computeStallMicros(readAt));
+        record.loopStallUs =
+                Math.max(record.loopStallUs, loop.getReadLagMonitor().computeStallMicros(readAt));
     }
 
     private void recordSubmission(int round, long dueAt, long delayMicros) {

@@ -4,6 +4,8 @@ import io.fairbuzz.loadtest.workload.Population;
 import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.loadtest.workload.WorkloadFile;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,10 +18,12 @@ final class WarmUp {
     private static final int MAX_PLAYER_COUNT = 1000;
     private static final int MAX_ROUND_COUNT = 40;
     private static final long JOIN_TIMEOUT_MICROS = 30_000_000;
+    private static final int MAX_COMPILER_WAIT_SECONDS = 15;
+    private static final long IDLE_COMPILER_MILLIS_PER_SECOND = 50;
 
     private WarmUp() {}
 
-    /** Takes 1 to 7 s, in proportion to the worker's player count. */
+    /** Takes 2 to 10 s, in proportion to the worker's player count. */
     static void warmUpJit(WorkerOptions options) throws IOException, InterruptedException {
         int workerPlayerCount = Population.countPeakPlayers(options.workload()) / options.workerCount();
         int playerCount = Math.clamp(workerPlayerCount / 4, 10, MAX_PLAYER_COUNT);
@@ -27,11 +31,25 @@ final class WarmUp {
         Workload workload = WorkloadFile.parseWorkload(json.getBytes(StandardCharsets.UTF_8), Path.of("warm-up"), null);
         try (WarmUpServer server = new WarmUpServer();
                 Worker worker = new Worker(
-                        new WorkerOptions(workload, new TargetCluster(server.getManifest(), null), 0, 1, List.of(), 1),
+                        new WorkerOptions(
+                                workload, new TargetCluster(server.getManifest(), null), 0, 1, List.of(), 1, List.of()),
                         _ -> {})) {
             worker.createPlayers();
             worker.joinPlayers(RunClock.getTimeMicros() + JOIN_TIMEOUT_MICROS);
             worker.playRounds(RunClock.getTimeMicros());
+        }
+        waitUntilCompilerIsIdle();
+    }
+
+    /** On a busy machine the compiler's queue outlasts the rounds. */
+    private static void waitUntilCompilerIsIdle() throws InterruptedException {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        for (int second = 0; second < MAX_COMPILER_WAIT_SECONDS; second++) {
+            long previousMillis = compiler.getTotalCompilationTime();
+            Thread.sleep(1000);
+            if (compiler.getTotalCompilationTime() - previousMillis < IDLE_COMPILER_MILLIS_PER_SECOND) {
+                return;
+            }
         }
     }
 

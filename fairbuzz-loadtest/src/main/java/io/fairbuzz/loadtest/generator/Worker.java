@@ -36,6 +36,8 @@ final class Worker implements AutoCloseable {
     private static final int MAX_CONCURRENT_ROOM_REQUESTS = 8;
     private static final int PROBED_ROOM_INTERVAL = 64;
     private static final long POLL_INTERVAL_MILLIS = 250;
+    private static final long MIN_COLLECTION_INTERVAL_MICROS = 2_000_000;
+    private static final long COLLECTION_LEAD_MICROS = 800_000;
     private static final long SETTLE_TIMEOUT_MICROS = 60_000_000;
 
     private final WorkerOptions options;
@@ -63,6 +65,9 @@ final class Worker implements AutoCloseable {
         this.rulingReader = new RulingReader(client, options.cluster());
         for (int index = 0; index < options.threadCount(); index++) {
             loops.add(new PlayerLoop(options));
+            if (!options.loopCpus().isEmpty()) {
+                loops.getLast().pinThread(options.loopCpus().get(index));
+            }
         }
     }
 
@@ -104,10 +109,7 @@ final class Worker implements AutoCloseable {
     /** Returns whether every initial player was welcomed by {@code deadlineAt}. The others keep trying. */
     boolean joinPlayers(long deadlineAt) throws InterruptedException {
         loops.forEach(PlayerLoop::joinInitialPlayers);
-        boolean joined = waitUntil(() -> matchAllPlayers(SimulatedPlayer::hasJoinedIfInitial), deadlineAt);
-        // Moves the players and their sockets to the old generation, so that no collection copies them in a round.
-        System.gc();
-        return joined;
+        return waitUntil(() -> matchAllPlayers(SimulatedPlayer::hasJoinedIfInitial), deadlineAt);
     }
 
     /** Returns when the players have received everything that they expect, or no ruling for 60 s. */
@@ -124,6 +126,13 @@ final class Worker implements AutoCloseable {
                 .collect(Collectors.toMap(room -> room.getHistory().primary, room -> room, (first, _) -> first))
                 .values()
                 .forEach(RoomHost::readState);
+        if (workload.roundIntervalMicros() >= MIN_COLLECTION_INTERVAL_MICROS) {
+            // An empty young generation at the start of each round keeps collections out of its burst.
+            for (int round = 1; round <= workload.roundCount(); round++) {
+                sleepUntil(startAt + workload.getRoundStartMicros(round) - COLLECTION_LEAD_MICROS);
+                System.gc();
+            }
+        }
         long lastWindowEndMicros = workload.getRoundStartMicros(workload.roundCount())
                 + workload.promptSpreadMicros()
                 + workload.question().windowMicros();

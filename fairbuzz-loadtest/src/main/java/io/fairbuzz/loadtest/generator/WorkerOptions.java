@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param roomIds the IDs of the first rooms, which exist already; they include every shared room
  * @param threadCount the number of event loops for players
+ * @param loopCpus the CPU of each event loop, or an empty list for no affinity
  */
 public record WorkerOptions(
         Workload workload,
@@ -15,4 +16,5 @@ public record WorkerOptions(
         int workerIndex,
         int workerCount,
         List<String> roomIds,
-        int threadCount) {}
+        int threadCount,
+        List<Integer> loopCpus) {}

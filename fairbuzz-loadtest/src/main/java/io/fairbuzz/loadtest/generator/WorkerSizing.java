@@ -36,7 +36,7 @@ public final class WorkerSizing {
         return Math.max(1, (int) Math.ceil(Population.countPeakPlayers(workload) * socketsPerPlayer / capacity));
     }
 
-    /** ZGC on a heap that is touched in advance: neither a collection nor a page fault delays a burst. */
+    /** The young generation holds the garbage of a round; {@link Worker} collects it between rounds. */
     public static List<String> buildJvmOptions(Workload workload, int workerCount) {
         long playerCount = Population.countPeakPlayers(workload) / workerCount;
         long heapBytes =
@@ -44,7 +44,14 @@ public final class WorkerSizing {
         return List.of(
                 "-Xms" + (heapBytes >> 20) + "m",
                 "-Xmx" + (heapBytes >> 20) + "m",
-                "-XX:+UseZGC",
+                "-Xmn" + (heapBytes >> 21) + "m",
+                "-XX:+UseG1GC",
+                "-XX:+ExplicitGCInvokesConcurrent",
+                "-XX:MaxTenuringThreshold=0",
+                "-XX:+UseCompactObjectHeaders",
+                // UseTransparentHugePages exists only on Linux.
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "-XX:+UseTransparentHugePages",
                 "-XX:+AlwaysPreTouch",
                 // Bounds the collector's and the compiler's threads, because workers share a machine.
                 "-XX:ActiveProcessorCount=4",
