@@ -56,6 +56,11 @@ public final class RecoveryRule {
         return List.copyOf(nodesToAsk);
     }
 
+    /** Adds the sender of a Raft message, which may be a member that the local disk has never heard of. */
+    public void addNodeToAsk(String nodeId) {
+        nodesToAsk.add(nodeId);
+    }
+
     /** Returns the nodes whose reports keep the replica in {@link Stage#COLLECTING}. */
     public List<String> getMissingNodes() {
         return stage == Stage.COLLECTING ? List.copyOf(missingNodes) : List.of();

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
 
 /** File operations whose results survive a power loss. */
 final class DurableFiles {
@@ -27,12 +25,5 @@ final class DurableFiles {
             sync(parent);
         }
         return realPath;
-    }
-
-    /** Returns the entries of {@code directory} in the order of their names. */
-    static List<Path> listFiles(Path directory) throws IOException {
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.sorted().toList();
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.replication;
 
+import com.alipay.sofa.jraft.Status;
 import io.fairbuzz.core.recovery.RecoveryRule.Stage;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import java.time.Duration;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupAdministrator {
     private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(10);
     private static final long READINESS_POLL_MILLIS = 50;
-    private static final long TRANSFER_POLL_MILLIS = 2;
+    private static final long TRANSFER_POLL_MILLIS = 10;
     private static final byte[] EMPTY_ENTRY = {};
 
     private final RaftNode node;
@@ -43,7 +44,7 @@ final class GroupAdministrator {
                 // SOFAJRaft 1.4.1 can miss that a member has caught up unless more entries follow (its issue 1282).
                 repeatUntilDone(
                         operation,
-                        context.options().electionTimeoutMillis() / 5,
+                        context.options().getHeartbeatIntervalMillis(),
                         () -> leadership.appendEntry(EMPTY_ENTRY));
             });
         });
@@ -75,11 +76,13 @@ final class GroupAdministrator {
                 leadership.stepDown(error.toString());
             }
         });
+        Status status = node.transferLeadershipTo(RaftNode.createPeerId(nodeId));
+        if (!status.isOk()) {
+            operation.run(status);
+        }
         repeatUntilDone(operation, TRANSFER_POLL_MILLIS, () -> {
             if (nodeId.equals(driver.getLeader())) {
                 operation.complete(null);
-            } else if (driver.getLeadership() == leadership && node.isLeader() && !leadership.hasPendingEntries()) {
-                node.transferLeadershipTo(RaftNode.createPeerId(nodeId));
             }
         });
     }

@@ -4,11 +4,15 @@ import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
@@ -18,6 +22,8 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +42,7 @@ final class RaftNode extends NodeImpl {
     private static final VarHandle LOG_MANAGER;
     private static final VarHandle META_STORAGE;
     private static final VarHandle STATE_MACHINE_CALLER;
+    private static final VarHandle BALLOT_BOX;
     private static final MethodHandle STEP_DOWN;
 
     static {
@@ -48,6 +55,7 @@ final class RaftNode extends NodeImpl {
             LOG_MANAGER = lookup.findVarHandle(NodeImpl.class, "logManager", LogManager.class);
             META_STORAGE = lookup.findVarHandle(NodeImpl.class, "metaStorage", RaftMetaStorage.class);
             STATE_MACHINE_CALLER = lookup.findVarHandle(NodeImpl.class, "fsmCaller", FSMCaller.class);
+            BALLOT_BOX = lookup.findVarHandle(NodeImpl.class, "ballotBox", BallotBox.class);
             STEP_DOWN = lookup.findVirtual(
                     NodeImpl.class,
                     "stepDown",
@@ -88,6 +96,12 @@ final class RaftNode extends NodeImpl {
         return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     }
 
+    @Override
+    public boolean init(NodeOptions options) {
+        GroupExecutor.registerGroup(getGroupId());
+        return ScopedValue.where(RaftTimers.STARTING_NODE, this).call(() -> super.init(options));
+    }
+
     RaftState readState() {
         readLock.lock();
         try {
@@ -125,12 +139,14 @@ final class RaftNode extends NodeImpl {
     }
 
     /** Steps down if this node leads in {@code term}, and tells the most advanced follower to start an election. */
-    void endLeadership(long term, String reason) {
+    boolean endLeadership(long term, String reason) {
         writeLock.lock();
         try {
-            if (isLeader(false) && getTerm() == term) {
+            boolean leading = isLeaderInTerm(term);
+            if (leading) {
                 becomeFollower(term, true, reason);
             }
+            return leading;
         } finally {
             writeLock.unlock();
         }
@@ -140,11 +156,57 @@ final class RaftNode extends NodeImpl {
     void expireLeader() {
         LAST_LEADER_TIMESTAMP.setVolatile(
                 this, Utils.monotonicMs() - getOptions().getElectionTimeoutMs());
+        resetElectionTimeoutMs(getOptions().getElectionTimeoutMs()); // Reschedules the election timer.
     }
 
-    /** Whether the disk's queue has room for {@code entryCount} more entries. The library drops entries otherwise. */
-    boolean hasLogCapacity(int entryCount) {
-        return getLogManager().hasAvailableCapacityToAppendEntries(entryCount);
+    /** Returns the time left until the leader has been silent for the election timeout; negative once it has. */
+    long getMillisUntilLeaderExpiry() {
+        return (long) LAST_LEADER_TIMESTAMP.getVolatile(this)
+                + getOptions().getElectionTimeoutMs()
+                - Utils.monotonicMs();
+    }
+
+    /**
+     * Appends an entry and sends it to the followers on the calling thread. Returns false if this node does not lead in
+     * {@code term} or a queue is full. Unlike {@link #apply}, it never drops an entry after returning.
+     */
+    boolean appendEntry(long term, byte[] data) {
+        LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+        entry.getId().setTerm(term);
+        entry.setData(ByteBuffer.wrap(data));
+        return GroupExecutor.callThenRunTasks(() -> {
+            writeLock.lock();
+            try {
+                return isLeaderInTerm(term) && appendAsLeader(entry);
+            } finally {
+                writeLock.unlock();
+            }
+        });
+    }
+
+    private boolean appendAsLeader(LogEntry entry) {
+        ConfigurationEntry members = (ConfigurationEntry) CONFIGURATION.get(this);
+        BallotBox ballotBox = (BallotBox) BALLOT_BOX.get(this);
+        long pendingEntryCount = getLogManager().getLastLogIndex() - ballotBox.getLastCommittedIndex();
+        if (pendingEntryCount >= ReplicatedLog.MAX_PENDING_ENTRIES
+                || !getLogManager().hasAvailableCapacityToAppendEntries(1)
+                || !ballotBox.appendPendingTask(
+                        members.getConf(), members.isStable() ? null : members.getOldConf(), null)) {
+            return false;
+        }
+        getLogManager().appendEntries(new ArrayList<>(List.of(entry)), new LogManager.StableClosure() {
+            @Override
+            public void run(Status status) {
+                if (status.isOk()) {
+                    ballotBox.commitAt(firstLogIndex, firstLogIndex, getServerId());
+                }
+            }
+        });
+        return true;
+    }
+
+    private boolean isLeaderInTerm(long term) {
+        return isLeader(false) && getTerm() == term;
     }
 
     private long getTerm() {

@@ -54,7 +54,7 @@ final class RaftNodeOptions extends NodeOptions {
         RaftOptions options = new RaftOptions();
         options.setSyncMeta(true);
         options.setReadOnlyOptions(ReadOnlyOption.ReadOnlySafe);
-        options.setElectionHeartbeatFactor(5);
+        options.setElectionHeartbeatFactor(ReplicationOptions.HEARTBEATS_PER_ELECTION_TIMEOUT);
         options.setDisruptorBufferSize(4 * ReplicatedLog.MAX_PENDING_ENTRIES);
         // Together these bound the entries that a catching-up follower's heartbeats can queue behind.
         options.setMaxBodySize(256 * 1024);

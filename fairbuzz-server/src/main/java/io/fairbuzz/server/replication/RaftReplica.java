@@ -66,15 +66,15 @@ final class RaftReplica implements ReplicatedLog {
         recovery.start();
     }
 
-    void handleRequest(Message request, Consumer<Message> respond) {
-        requestHandler.handleRequest(request, respond);
+    void handleRequest(String fromNodeId, Message request, Consumer<Message> respond) {
+        requestHandler.handleRequest(fromNodeId, request, respond);
     }
 
     CompletableFuture<ReplicaReport> createReport() {
         return CompletableFuture.supplyAsync(recovery::createReport, executor);
     }
 
-    CompletableFuture<String> declareLost(List<String> lostNodes) {
+    CompletableFuture<RecoveryOverride.Outcome> declareLost(List<String> lostNodes) {
         return recovery.declareLost(lostNodes);
     }
 

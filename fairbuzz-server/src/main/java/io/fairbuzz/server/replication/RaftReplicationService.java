@@ -26,7 +26,7 @@ public final class RaftReplicationService implements ReplicationService {
         // Sizes the cached thread pools' idle threads, which would otherwise grow with the machine's cores.
         System.setProperty("jraft.available_processors", "1");
         // These pools have no queue, and a rejected task would stall a replica.
-        for (String pool : List.of("closure", "internal.closure", "rpc.closure")) {
+        for (String pool : List.of("internal.closure", "rpc.closure")) {
             System.setProperty("jraft." + pool + ".threadpool.size.max", "4096");
         }
         // The buffer for a snapshot chunk grows by this much at a time, with a copy each time. The default is 1 KB.
@@ -59,8 +59,8 @@ public final class RaftReplicationService implements ReplicationService {
         // The library refuses to start a node unless some RPC server has registered its address.
         NodeManager.getInstance()
                 .addAddress(RaftNode.createPeerId(transport.getLocalNodeId()).getEndpoint());
-        transport.registerRequestHandler(MessageType.RAFT, (_, payload) -> handleRaftRequest(payload));
-        transport.registerRequestHandler(MessageType.RAFT_SNAPSHOT, (_, payload) -> handleRaftRequest(payload));
+        transport.registerRequestHandler(MessageType.RAFT, this::handleRaftRequest);
+        transport.registerRequestHandler(MessageType.RAFT_SNAPSHOT, this::handleRaftRequest);
         transport.registerRequestHandler(MessageType.RAFT_RECOVERY, (_, payload) -> handleReportRequest(payload));
         transport.registerRequestHandler(MessageType.RAFT_OVERRIDE, (_, payload) -> handleOverride(payload));
         transport.addDisconnectListener(
@@ -104,12 +104,15 @@ public final class RaftReplicationService implements ReplicationService {
         }
     }
 
-    private CompletableFuture<byte[]> handleRaftRequest(byte[] payload) {
+    private CompletableFuture<byte[]> handleRaftRequest(String fromNodeId, byte[] payload) {
         RaftRpc request = RaftRpc.decode(payload);
         String groupId = request.groupId();
         CompletableFuture<byte[]> response = new CompletableFuture<>();
         getReplica(groupId)
-                .handleRequest(request.message(), message -> response.complete(new RaftRpc(groupId, message).encode()));
+                .handleRequest(
+                        fromNodeId,
+                        request.message(),
+                        message -> response.complete(new RaftRpc(groupId, message).encode()));
         return response;
     }
 

@@ -44,8 +44,9 @@ final class RaftRequestHandler {
     }
 
     /** Called on a transport thread, which must not wait for the node's lock: an election holds it during an fsync. */
-    void handleRequest(Message request, Consumer<Message> respond) {
+    void handleRequest(String fromNodeId, Message request, Consumer<Message> respond) {
         if (recovery.getStage() == Stage.COLLECTING) {
+            recovery.addNodeToAsk(fromNodeId);
             respond.accept(RECOVERING);
             return;
         }

@@ -25,9 +25,14 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
     /** For tasks that never wait for a node's lock, such as heartbeats. */
     static final ScheduledThreadPoolExecutor SCHEDULER = createExecutor("raft-scheduler");
 
+    /** The node for which the library is creating timers. */
+    static final ScopedValue<RaftNode> STARTING_NODE = ScopedValue.newInstance();
+
+    private static final long SCHEDULER_GRID_NANOS =
+            TimeUnit.MILLISECONDS.toNanos(ReplicationOptions.createDefault().getHeartbeatIntervalMillis());
     private static final ScheduledThreadPoolExecutor FAILURE_DETECTOR = createExecutor("raft-failure-detector");
     private static final PauseDetector PAUSE_DETECTOR = new PauseDetector(FAILURE_DETECTOR);
-    private static final long MAX_SCHEDULER_DELAY_MILLIS = 1_000;
+    private static final long MAX_SCHEDULER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_VOTE_TIMEOUT_MILLIS = 150;
     private static final int MAX_VOTE_TIMEOUT_DOUBLINGS = 4;
     private static final long VOTE_BACKOFF_RESET_NANOS = TimeUnit.SECONDS.toNanos(6);
@@ -40,12 +45,14 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
     }
 
     /**
-     * The task itself checks how long the leader has been silent. Running it often, instead of once a timeout, starts
-     * an election after one timeout rather than up to two.
+     * The task itself checks how long the leader has been silent. Running it when that silence reaches the timeout,
+     * instead of periodically, starts an election after one timeout rather than up to two.
      */
     @Override
     public Timer getElectionTimer(boolean shared, String name) {
-        return new FailureTimer(_ -> ThreadLocalRandom.current().nextLong(50, 200));
+        RaftNode node = STARTING_NODE.get();
+        return new FailureTimer(_ -> Math.max(0, node.getMillisUntilLeaderExpiry())
+                + ThreadLocalRandom.current().nextLong(10, 150));
     }
 
     /** Retries a split vote quickly, and backs off until the timeout also fits slow disks and links. */
@@ -125,8 +132,13 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
         /** The library subtracts two wall clock readings to get {@code delay}. The cap bounds a clock step's effect. */
         @Override
         public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-            return SCHEDULER.schedule(
-                    task, Math.min(unit.toMillis(delay), MAX_SCHEDULER_DELAY_MILLIS), TimeUnit.MILLISECONDS);
+            long delayNanos = Math.min(unit.toNanos(delay), MAX_SCHEDULER_DELAY_NANOS);
+            // Rounding deadlines to a grid lets the heartbeats of all groups share wake-ups and packets.
+            if (delayNanos > SCHEDULER_GRID_NANOS * 3 / 4) {
+                delayNanos +=
+                        SCHEDULER_GRID_NANOS / 2 - Math.floorMod(System.nanoTime() + delayNanos, SCHEDULER_GRID_NANOS);
+            }
+            return SCHEDULER.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
         }
 
         @Override

@@ -16,11 +16,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecoveryOverride(
         List<String> lostNodes, @Nullable String groupId) {
-    /** Sends the override to the node at {@code address}, which returns one line for each of its replicas. */
-    public CompletableFuture<List<String>> sendTo(NodeTransport transport, InetSocketAddress address) {
+    /** The effect on one replica. */
+    public record Outcome(String groupId, boolean succeeded, String description) {}
+
+    /** Sends the override to the node at {@code address}, which returns one outcome for each of its replicas. */
+    public CompletableFuture<List<Outcome>> sendTo(NodeTransport transport, InetSocketAddress address) {
         return transport
                 .requestAddress(
                         address, MessageType.RAFT_OVERRIDE, RecoveryMessages.encode(this), Duration.ofSeconds(30))
-                .thenApply(payload -> List.of(RecoveryMessages.decode(payload, String[].class)));
+                .thenApply(payload -> List.of(RecoveryMessages.decode(payload, Outcome[].class)));
     }
 }

@@ -59,9 +59,7 @@ final class ReplicaRecovery {
     /** The first evaluation adds the local log's members to those to ask, and admits the only member of a group. */
     void start() {
         evaluateRound(List.of(), false);
-        if (node.isLeader()) {
-            readConfirmer.confirmRead().thenRun(this::markCaughtUp);
-        }
+
         replicaExecutor.execute(this::runRound);
     }
 
@@ -75,6 +73,12 @@ final class ReplicaRecovery {
 
     boolean canSupportCandidate(LogPosition position) {
         return stage != Stage.COLLECTING && readRule(current -> current.canSupportCandidate(position));
+    }
+
+    void addNodeToAsk(String nodeId) {
+        synchronized (rule) {
+            rule.addNodeToAsk(nodeId);
+        }
     }
 
     void markCaughtUp() {
@@ -173,29 +177,28 @@ final class ReplicaRecovery {
     }
 
     /** Applies an operator's override, and describes its effect on this replica. */
-    CompletableFuture<String> declareLost(List<String> lostNodes) {
+    CompletableFuture<RecoveryOverride.Outcome> declareLost(List<String> lostNodes) {
         // The first round discovers the current members, so that the second one asks all of them.
         return collectReports()
                 .thenAcceptAsync(reports -> evaluateRound(reports, false), replicaExecutor)
                 .thenCompose(_ -> collectReports())
-                .thenApplyAsync(
-                        reports -> node.getGroupId() + ": " + applyOverride(lostNodes, reports), replicaExecutor);
+                .thenApplyAsync(reports -> applyOverride(lostNodes, reports), replicaExecutor);
     }
 
-    private String applyOverride(List<String> lostNodes, List<ReplicaReport> reports) {
+    private RecoveryOverride.Outcome applyOverride(List<String> lostNodes, List<ReplicaReport> reports) {
         for (ReplicaReport report : reports) {
             if (lostNodes.contains(report.nodeId())) {
-                return "unchanged, because node " + report.nodeId() + " is running";
+                return createOutcome(false, "unchanged, because node " + report.nodeId() + " is running");
             }
         }
         if (stage != Stage.COLLECTING && node.getLeaderId() != null) {
-            return "unchanged, because it has a leader";
+            return createOutcome(true, "unchanged, because it has a leader");
         }
         synchronized (rule) {
             rule.declareLost(lostNodes);
         }
         if (!evaluateRound(reports, false)) {
-            return "still waiting for members that are neither running nor declared lost";
+            return createOutcome(false, "still waiting for members that are neither running nor declared lost");
         }
         RaftNode.RaftState state = node.readState();
         List<String> members = readRule(RecoveryRule::getMembers);
@@ -203,11 +206,17 @@ final class ReplicaRecovery {
                 members.stream().filter(nodeId -> !lostNodes.contains(nodeId)).toList();
         if (!survivors.contains(localNodeId)
                 || (hasQuorumWithout(members, lostNodes) && hasQuorumWithout(state.oldMembers(), lostNodes))) {
-            return "continues without waiting for " + lostNodes;
+            return createOutcome(true, "continues without waiting for " + lostNodes);
         }
         LOG.warn("groupId={} is reduced to members={} by an operator", node.getGroupId(), survivors);
         Status status = node.resetPeers(RaftNode.createConfiguration(survivors));
-        return status.isOk() ? "had lost its quorum; its members are now " + survivors : "failed: " + status;
+        return createOutcome(
+                status.isOk(),
+                status.isOk() ? "had lost its quorum; its members are now " + survivors : status.toString());
+    }
+
+    private RecoveryOverride.Outcome createOutcome(boolean succeeded, String description) {
+        return new RecoveryOverride.Outcome(node.getGroupId(), succeeded, description);
     }
 
     private static boolean hasQuorumWithout(List<String> members, List<String> lostNodes) {

@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicatedLog extends AutoCloseable {
     int MAX_ENTRY_BYTES = 4 * 1024 * 1024;
 
-    /** A leader with more appended but unapplied entries than this steps down: callers must stay below it. */
+    /** A leader with more uncommitted entries than this steps down: callers must stay below it. */
     int MAX_PENDING_ENTRIES = 512;
 
     /**
-     * Proposes a non-empty entry without blocking; {@code data} must not be modified afterward. Does nothing unless
+     * Proposes a non-empty entry without waiting; {@code data} must not be modified afterward. Does nothing unless
      * this replica leads in {@code term}. The entries that one thread appends in a term commit in order and without
      * gaps, or else that leadership ends and only a prefix of them commits.
      */

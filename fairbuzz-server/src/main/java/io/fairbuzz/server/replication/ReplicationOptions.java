@@ -10,6 +10,8 @@ import io.fairbuzz.server.config.Settings;
  * @param snapshotCopyBytesPerSecond this node's limit for sending snapshots, and also for receiving them
  */
 public record ReplicationOptions(int electionTimeoutMillis, long snapshotLogBytes, long snapshotCopyBytesPerSecond) {
+    static final int HEARTBEATS_PER_ELECTION_TIMEOUT = 5;
+
     public static ReplicationOptions createDefault() {
         return new ReplicationOptions(750, 8 << 20, 32 << 20);
     }
@@ -22,6 +24,10 @@ public record ReplicationOptions(int electionTimeoutMillis, long snapshotLogByte
                 settings.getInt("cluster.election_timeout_ms", defaults.electionTimeoutMillis, 400, 3000),
                 defaults.snapshotLogBytes,
                 copyMebibytesPerSecond << 20);
+    }
+
+    int getHeartbeatIntervalMillis() {
+        return electionTimeoutMillis / HEARTBEATS_PER_ELECTION_TIMEOUT;
     }
 
     /** A leader that no quorum has answered for this long steps down. No read relies on it. */

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import io.fairbuzz.server.storage.Directories;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -49,7 +50,7 @@ final class SegmentedLogStorage implements LogStorage {
     @Override
     public boolean init(LogStorageOptions options) {
         return runOrHalt("open", () -> {
-            List<Path> files = DurableFiles.listFiles(Files.createDirectories(directory));
+            List<Path> files = Directories.listFiles(Files.createDirectories(directory));
             for (Path file : files) {
                 LogSegment previous = findLastSegment();
                 LogSegment segment = LogSegment.open(

@@ -3,6 +3,7 @@ package io.fairbuzz.server.replication;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ final class SnapshotFiles {
     private SnapshotFiles() {}
 
     static void addAllFiles(SnapshotWriter writer) throws IOException {
-        for (Path file : DurableFiles.listFiles(Path.of(writer.getPath()))) {
+        for (Path file : Directories.listFiles(Path.of(writer.getPath()))) {
             DurableFiles.sync(file);
             writer.addFile(
                     file.getFileName().toString(),

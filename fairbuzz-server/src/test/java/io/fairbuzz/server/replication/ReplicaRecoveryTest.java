@@ -97,6 +97,13 @@ class ReplicaRecoveryTest {
         group.startNode("e", newMembers);
         assertThat(group.readEntries("a")).containsExactly("question", "ruling");
         assertThat(group.getReplica("b").log().isRecovering()).isTrue();
+
+        group.killNodes("a", "b", "c");
+        group.replaceDirectory("a", "empty");
+        group.startNode("a", MEMBERS);
+        assertThat(group.readEntries("a"))
+                .as("when all its initial members are gone")
+                .containsExactly("question", "ruling");
     }
 
     @Test

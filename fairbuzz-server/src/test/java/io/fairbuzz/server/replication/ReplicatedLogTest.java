@@ -3,6 +3,7 @@ package io.fairbuzz.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -158,7 +159,7 @@ class ReplicatedLogTest {
         group.readEntries("c");
         group.getReplica("c").log().takeSnapshot().join();
         group.killNodes("c");
-        Path snapshot = DurableFiles.listFiles(group.getDirectory("c").resolve("snapshots"))
+        Path snapshot = Directories.listFiles(group.getDirectory("c").resolve("snapshots"))
                 .getFirst();
         Files.writeString(snapshot.resolve(RecordingStateMachine.SNAPSHOT_FILE), "First\n");
 

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
+import io.fairbuzz.server.storage.Directories;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -67,7 +68,7 @@ class SegmentedLogStorageTest {
     }
 
     private void corruptEntry(long index) throws IOException {
-        for (Path file : DurableFiles.listFiles(directory)) {
+        for (Path file : Directories.listFiles(directory)) {
             String content = Files.readString(file, StandardCharsets.ISO_8859_1);
             Files.writeString(file, content.replace("<" + index + ">", "[" + index + ">"), StandardCharsets.ISO_8859_1);
         }

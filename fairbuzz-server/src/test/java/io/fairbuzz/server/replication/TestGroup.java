@@ -148,8 +148,9 @@ final class TestGroup implements AutoCloseable {
 
     List<String> declareLost(String receiverNodeId, String... lostNodes) {
         return new RecoveryOverride(List.of(lostNodes), null)
-                .sendTo(getReplica(receiverNodeId).transport, addresses.get(receiverNodeId))
-                .join();
+                .sendTo(getReplica(receiverNodeId).transport, addresses.get(receiverNodeId)).join().stream()
+                        .map(outcome -> outcome.groupId() + ": " + outcome.description())
+                        .toList();
     }
 
     static void retryUntilSuccess(String description, Supplier<CompletableFuture<Void>> operation) {
