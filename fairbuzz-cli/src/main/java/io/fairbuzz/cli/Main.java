@@ -38,6 +38,7 @@ public final class Main {
         commandLine.addSubcommand(new NodeCommand());
         commandLine.addSubcommand(new StatusCommand());
         commandLine.addSubcommand(new DrainCommand());
+        commandLine.addSubcommand(new RecoverCommand());
         commandLine.addSubcommand(new VerifyCommand());
         commandLine.addSubcommand(new DemoCommand());
         commandLine.addSubcommand(new FairnessCommand());

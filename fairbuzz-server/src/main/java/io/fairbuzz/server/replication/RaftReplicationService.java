@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -127,15 +128,20 @@ public final class RaftReplicationService implements ReplicationService {
         if (override.lostNodes().contains(context.transport().getLocalNodeId())) {
             throw new ReplicationException("node " + context.transport().getLocalNodeId() + " is running");
         }
+        if (replicas.isEmpty() || replicas.size() < groupIds.size()) {
+            throw new ReplicationException("the node has no replicas or is still starting them");
+        }
         String groupId = override.groupId();
-        List<CompletableFuture<String>> outcomes = (groupId == null
+        List<CompletableFuture<RecoveryOverride.Outcome>> outcomes = (groupId == null
                         ? replicas.values().stream()
                         : Stream.of(getReplica(groupId)))
                 .map(replica -> replica.declareLost(override.lostNodes()))
                 .toList();
         return CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> RecoveryMessages.encode(
-                        outcomes.stream().map(CompletableFuture::join).sorted().toList()));
+                .thenApply(_ -> RecoveryMessages.encode(outcomes.stream()
+                        .map(CompletableFuture::join)
+                        .sorted(Comparator.comparing(RecoveryOverride.Outcome::groupId))
+                        .toList()));
     }
 
     private RaftReplica getReplica(String groupId) {

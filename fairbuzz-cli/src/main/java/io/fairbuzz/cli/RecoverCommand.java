@@ -1,0 +1,84 @@
+package io.fairbuzz.cli;
+
+import io.fairbuzz.server.config.HostPort;
+import io.fairbuzz.server.config.NodeConfig;
+import io.fairbuzz.server.replication.RecoveryOverride;
+import io.fairbuzz.server.transport.CertificateAuthority;
+import io.fairbuzz.server.transport.NettyNodeTransport;
+import io.fairbuzz.server.transport.NodeCredentials;
+import io.fairbuzz.server.transport.NodeTransport;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Sends an operator's {@link RecoveryOverride} to the surviving nodes. */
+@Command(
+        name = "recover",
+        description = {
+            "Restarts replication groups that wait for nodes that are lost for good.",
+            "Rulings that only the lost nodes hold are lost too. Never start those nodes with their old disks again."
+        })
+final class RecoverCommand implements Callable<Integer> {
+    @Option(
+            names = "--keys-dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "The keys directory from cluster init.")
+    private Path keysDirectory;
+
+    @Option(names = "--lost", required = true, split = ",", paramLabel = "ID", description = "The lost nodes.")
+    private List<String> lostNodes;
+
+    @Option(
+            names = "--peers",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Peer addresses of all nodes with a surviving replica of the affected groups.")
+    private List<String> peers;
+
+    @Option(names = "--group", paramLabel = "ID", description = "Only this group, as the node's log names it.")
+    private @Nullable String groupId;
+
+    @Option(names = "--accept-data-loss", description = "Confirms that published rulings may be lost. Required.")
+    private boolean dataLossAccepted;
+
+    @Override
+    public Integer call() throws IOException {
+        if (!dataLossAccepted) {
+            throw new IllegalArgumentException(
+                    "rulings that only " + lostNodes + " hold would be lost; add --accept-data-loss to continue");
+        }
+        RecoveryOverride override = new RecoveryOverride(
+                lostNodes.stream().map(NodeConfig::parseNodeId).toList(), groupId);
+        List<HostPort> addresses = peers.stream().map(HostPort::parse).toList();
+        NodeCredentials credentials = CertificateAuthority.load(keysDirectory).issue("operator");
+        try (NodeTransport transport =
+                new NettyNodeTransport(credentials, _ -> null, null, new SimpleMeterRegistry())) {
+            List<CompletableFuture<Boolean>> results = addresses.stream()
+                    .map(address -> override.sendTo(transport, address.toUnresolvedAddress())
+                            .handle((outcomes, error) -> printResult(address, outcomes, error)))
+                    .toList();
+            return results.stream().filter(CompletableFuture::join).count() == results.size() ? 0 : 1;
+        }
+    }
+
+    private static boolean printResult(
+            HostPort address, List<RecoveryOverride.Outcome> outcomes, @Nullable Throwable error) {
+        if (error != null) {
+            System.err.println("fairbuzz: " + address + ": "
+                    + Objects.requireNonNullElse(error.getCause(), error).getMessage());
+            return false;
+        }
+        outcomes.forEach(
+                outcome -> System.out.println(address + " " + outcome.groupId() + ": " + outcome.description()));
+        return outcomes.stream().allMatch(RecoveryOverride.Outcome::succeeded);
+    }
+}

@@ -1,0 +1,69 @@
+package io.fairbuzz.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.cli.Main;
+import io.fairbuzz.cli.launcher.LocalCluster;
+import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.cli.launcher.NodeSlot;
+import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.loadtest.faults.Polling;
+import io.fairbuzz.protocol.host.Ruling;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Tag("slow")
+class RecoverCommandIT extends ClusterFixture {
+    private final Map<String, String> peerAddresses = new HashMap<>();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n1,n2"})
+    void survivorsServeOldRulingsAndNewRoomsAfterTheOverride(String lostNodes) throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3)
+                .withJvmOptions(List.of("-XX:TieredStopAtLevel=1"))
+                .withNodeSettings(slot -> {
+                    peerAddresses.put(slot.getNodeId(), NodeSlot.HOST + ":" + slot.getPeerPort());
+                    return Map.of();
+                }));
+        try (HostClient host = new HostClient(getClientOptions("n3"))) {
+            Ruling expectedRuling = playEmptyQuestion(host);
+            String target = "/v1/rooms/" + expectedRuling.roomId() + "/questions/1/ruling?replica=local";
+            assertThat(host.sendWithRetry("GET", target, null).join().status()).isEqualTo(200);
+            assertThat(runRecover("n1", true)).as("while n1 is running").isEqualTo(1);
+
+            cluster.killNode("n3");
+            for (String nodeId : lostNodes.split(",", -1)) {
+                cluster.killNode(nodeId);
+                peerAddresses.remove(nodeId);
+            }
+            cluster.restartNode("n3");
+            Polling.waitUntil(
+                    () -> Files.readString(cluster.getLogFile("n3")).contains("fairbuzz recover"),
+                    "n3 to ask for the override",
+                    Duration.ofSeconds(90));
+            assertThat(host.sendOnce(0, "GET", target, null).join().status()).isEqualTo(503);
+            assertThat(runRecover(lostNodes, false)).isEqualTo(2);
+            assertThat(runRecover(lostNodes, true)).isZero();
+
+            cluster.waitUntilReady("n3");
+            assertThat(host.awaitRuling(expectedRuling.roomId(), 1).join()).isEqualTo(expectedRuling);
+            assertThat(playEmptyQuestion(host).roomId()).isNotEqualTo(expectedRuling.roomId());
+        }
+    }
+
+    private int runRecover(String lostNodes, boolean acceptDataLoss) {
+        return Main.createCommandLine()
+                .execute(
+                        "recover",
+                        "--keys-dir=" + directory.resolve("keys"),
+                        "--lost=" + lostNodes,
+                        "--peers=" + String.join(",", peerAddresses.values()),
+                        "--accept-data-loss=" + acceptDataLoss);
+    }
+}
