@@ -1,0 +1,30 @@
+# What we assume of SOFAJRaft and RocksDB
+
+We read the source of SOFAJRaft 1.4.1 (node, replicator, log manager, ballot box, read service, snapshots, timers and
+RPC) before relying on it. These findings come from reading, not from failures.
+
+| Assumption | What the source does | Consequence |
+|---|---|---|
+| A follower acknowledges only durable entries | Yes, after `LogStorage.appendEntries` returns | Our storage syncs there |
+| Term and vote are durable | Only with `syncMeta` | It is set |
+| A term's entries have no gaps | `Node.apply` drops entries when the disk queue is full or a transfer runs, and accepts later ones | `RaftNode.appendEntry`; the first refusal ends the leadership |
+| `onLeaderStart` comes once in a term, before `onLeaderStop` | A transfer that times out repeats it, and a leader that never committed gets only the stop | `StateMachineDriver` steps down or ignores the call |
+| A snapshot is durable before the log is truncated | Only its metadata file is synced, and an error on closing a copied file is ignored | `SnapshotFiles` syncs each file and verifies it on load |
+| A state machine's exception stops the node | Only in `onApply`; others are logged | Every callback halts the process |
+| A disk error stops the node that has it | The sender's read error during a snapshot copy stops the receiver | The error code is replaced |
+| Only monotonic clocks matter | Heartbeat delays subtract two wall clock readings | `RaftTimers` caps a delay at 1 s |
+| A large snapshot can be copied | 5-minute timeout; a buffer that grows 1 KB at a time; a 1 s sleep when throttled; truncation during the copy restarts it | Longer timeout, larger buffer, own throttle, no automatic snapshot during a copy |
+| An added member's catch-up is noticed | Not in an idle group, if its first response comes early (fixed after 1.4.1) | Empty entries during a change |
+| A replica with an empty log can vote | It refuses pre-votes from outside its configuration, which is empty | It starts with the initial members |
+| Background tasks always run | The pools have no queue and reject beyond 64 or 100 threads | Higher limits |
+
+Of the two other unreleased fixes, one is in a request processor that we do not use. The other releases a lock after an
+exception in `stepDown`, for which we found no trigger.
+
+Two weaknesses remain, and both stop a node rather than give a wrong answer. A leader that reads an entry for a lagging
+follower just as its segment is deleted reports a corrupt log. A snapshot file that is corrupted on the leader after it
+was loaded is copied, and stops the receiver.
+
+RocksDB runs without a write-ahead log, so a checkpoint must flush the memtable. Its header documents that the default
+arguments always flush and that table files are hard-linked, and the Java binding passes the defaults (read in the
+project's repository, not at the tag of 11.8.1).
