@@ -4,7 +4,12 @@ import io.fairbuzz.core.link.LinkTimeouts;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.RoomSettings;
 import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
 
 /** Schedules a gateway's pings, and finds the connections that have stopped answering them. */
 final class LivenessMonitor {
@@ -16,6 +21,7 @@ final class LivenessMonitor {
     /** Spreads postponed pings over ticks, so that they do not delay reads. */
     private static final int MAX_OPTIONAL_PINGS_PER_TICK = 100;
 
+    private static final long PING_BUCKET_MICROS = 20_000;
     private static final long SCAN_INTERVAL_MICROS = 100_000;
     private static final int SUSPICION_PROBES_PER_SCAN = 16;
     private static final long IDLE_TIMEOUT_MICROS = 120_000_000;
@@ -23,8 +29,11 @@ final class LivenessMonitor {
     private final GatewayContext context;
     private final IsolationDetector isolation;
 
-    /** Ordered by {@link PlayerSession#pingDueAt}. A closed session is dropped when its ping is due. */
-    private final Deque<PlayerSession> sessions = new ArrayDeque<>();
+    /** A closed session is dropped by the next scan. */
+    private final List<PlayerSession> sessions = new ArrayList<>();
+
+    /** The sessions by the due time of their next ping, rounded down. A closed session is dropped when it is due. */
+    private final NavigableMap<Long, Queue<PlayerSession>> pingBuckets = new TreeMap<>();
 
     private IsolationDetector.Verdict verdict = IsolationDetector.Verdict.CONNECTED;
     private long scannedAt;
@@ -36,8 +45,18 @@ final class LivenessMonitor {
     }
 
     void addSession(PlayerSession session) {
-        session.pingDueAt = context.readClock() + PING_INTERVAL_MICROS;
-        sessions.addLast(session);
+        schedulePing(session, context.readClock() + PING_INTERVAL_MICROS);
+        sessions.add(session);
+    }
+
+    /**
+     * Lets a prompt that was sent at {@code sentAt} stand in for a ping, which keeps pings out of the burst of answers. The
+     * next pings of a room's players fall at different times within the interval.
+     */
+    static void postponePing(PlayerSession session, long sentAt) {
+
+        session.pingPostponedUntil =
+                sentAt + PING_INTERVAL_MICROS / 2 + Math.floorMod(session.handle * 7_919L, PING_INTERVAL_MICROS / 2);
     }
 
     boolean hasSessions() {
@@ -53,23 +72,35 @@ final class LivenessMonitor {
         sendDuePings(now, busy ? 0 : MAX_OPTIONAL_PINGS_PER_TICK);
         if (now - scannedAt >= SCAN_INTERVAL_MICROS) {
             scannedAt = now;
+            sessions.removeIf(session -> !session.isOpen());
             verdict = isolation.reportCensus(context.gatewayId, countConnections(drainedAt));
             checkConnections(now, drainedAt);
         }
     }
 
+    private void schedulePing(PlayerSession session, long dueAt) {
+        pingBuckets
+                .computeIfAbsent(dueAt - Math.floorMod(dueAt, PING_BUCKET_MICROS), _ -> new ArrayDeque<>())
+                .add(session);
+    }
+
     private void sendDuePings(long now, int optionalCount) {
-        for (int sentCount = 0; !sessions.isEmpty(); sentCount++) {
-            long postponementMicros = sentCount < optionalCount ? 0 : MAX_PING_POSTPONEMENT_MICROS;
-            if (now < sessions.getFirst().pingDueAt + postponementMicros) {
+        for (int sentCount = 0; !pingBuckets.isEmpty(); sentCount++) {
+            Map.Entry<Long, Queue<PlayerSession>> bucket = pingBuckets.firstEntry();
+            if (now < bucket.getKey() + (sentCount < optionalCount ? 0 : MAX_PING_POSTPONEMENT_MICROS)) {
                 return;
             }
-            PlayerSession session = sessions.removeFirst();
-            if (session.isOpen()) {
+            PlayerSession session = bucket.getValue().remove();
+            if (bucket.getValue().isEmpty()) {
+                pingBuckets.pollFirstEntry();
+            }
+            if (session.pingPostponedUntil >= now + PING_BUCKET_MICROS) {
+                schedulePing(session, session.pingPostponedUntil);
+            } else if (session.isOpen()) {
                 if (session.isWelcomed()) {
                     session.sendPing();
                 }
-                addSession(session);
+                schedulePing(session, now + PING_INTERVAL_MICROS);
             }
         }
     }

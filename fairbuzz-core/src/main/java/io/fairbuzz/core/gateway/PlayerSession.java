@@ -34,7 +34,8 @@ public final class PlayerSession {
     final GatewayRoom room;
     final int handle;
     final ConnectionProber prober;
-    long pingDueAt;
+
+    long pingPostponedUntil = Long.MIN_VALUE;
 
     private final GatewayContext context;
     private final PlayerConnection connection;
@@ -215,6 +216,7 @@ public final class PlayerSession {
         long sentEarliest = recipient.hedged() ? room.getPromptReceivedAt() : context.readClock();
         if (open) {
             connection.sendPrompt(prompt, recipient.eligible(), Durations.UNKNOWN);
+            LivenessMonitor.postponePing(this, sentEarliest);
         }
         delivery = new PromptDelivery(prompt, false, sentEarliest, context.readClock());
         delivery.allowanceMicros = prober.estimator.getAllowanceMicros(delivery.sentLatest, room.getSettings());
