@@ -16,6 +16,11 @@ public final class ClientMessageCodec {
 
     /** Decodes a payload and enforces each field's type and limit. Unknown fields are ignored. */
     public static ClientMessage decode(byte[] bytes, int offset, int length) throws MalformedMessageException {
+        ClientMessage message = CanonicalMessageParser.tryParse(bytes, offset, length);
+        return message != null ? message : decodeAnyForm(bytes, offset, length);
+    }
+
+    static ClientMessage decodeAnyForm(byte[] bytes, int offset, int length) throws MalformedMessageException {
         MessageFields fields = MessageFields.parse(bytes, offset, length);
         return switch (fields.getString(Field.TYPE)) {
             case "answer" ->

@@ -73,11 +73,11 @@ class PlayerCodecTest {
         }
     }
 
-    @Property(seed = "3", tries = 3000)
-    void mutatedFrameIsRejectedOrDecodedLikeTheTreeParser(@ForAll long seed) throws Exception {
+    @Property(seed = "3", tries = 20_000)
+    void mutatedFrameIsRejectedOrDecodedEquallyByAllParsers(@ForAll long seed) throws Exception {
         Random random = new Random(seed);
-        byte[] frame = ClientMessageCodec.encode(
-                createClientMessages("é😀", 12, 250_000).get(random.nextInt(6)));
+        byte[] frame = ClientMessageCodec.encode(createClientMessages(random.nextBoolean() ? "é😀" : "ab", 12, 250_000)
+                .get(random.nextInt(6)));
         for (int count = random.nextInt(3); count >= 0; count--) {
             frame[random.nextInt(frame.length)] =
                     (byte) (random.nextBoolean() ? random.nextInt() : "{}[]\",:\\-.e019".charAt(random.nextInt(14)));
@@ -89,6 +89,7 @@ class PlayerCodecTest {
             assertThat(exception.toFrameError().code()).isIn("invalid_json", "invalid_field", "unknown_type");
             return;
         }
+        assertThat(message).isEqualTo(ClientMessageCodec.decodeAnyForm(frame, 0, frame.length));
         if (message instanceof ClientMessage.Answer answer) {
             assertThat(answer.reactionMicros())
                     .isNotNegative()
@@ -115,6 +116,18 @@ class PlayerCodecTest {
     }
 
     @Test
+    void fastPathCoversEveryMessageOfARound() {
+        for (ClientMessage message :
+                createClientMessages("Ab-_9", 12, 120_000_000).subList(1, 6)) {
+            byte[] frame = ClientMessageCodec.encode(message);
+            assertThat(CanonicalMessageParser.tryParse(frame, 0, frame.length)).isEqualTo(message);
+            for (int length = 0; length < frame.length; length++) {
+                assertThat(CanonicalMessageParser.tryParse(frame, 0, length)).isNull();
+            }
+        }
+    }
+
+    @Test
     void limitsChoiceInBytes() throws Exception {
         String choice = "é".repeat(64);
         assertThat(decodeAnswer("\"reaction_us\":0,\"choice\":\"" + choice + "\""))
@@ -138,6 +151,8 @@ class PlayerCodecTest {
             strings = {
                 "",
                 "[]",
+                "{\"type\":\"pass\",\"question\":01}",
+                "{\"type\":\"pass\",\"question\":}",
                 "null",
                 "{}",
                 "{\"type\":\"x\"}",

@@ -1,78 +1,85 @@
 package io.fairbuzz.server.gateway;
 
-import io.fairbuzz.protocol.player.JsonBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The outbound half of a player's connection: queues frames, and writes them together when the scheduler says so. */
+/** The outbound half of a player's connection: queues frames, and writes them in order with one system call. */
 final class FrameWriter {
-    private static final int FINAL_FRAGMENT_BIT = 0x80;
-    private static final int LENGTH_16_BIT = 126;
-    private static final int LENGTH_64_BIT = 127;
-    private static final int INITIAL_BUFFER_BYTES = 1024;
-
     // Owned by WriteScheduler.
     boolean inUrgentQueue;
-    boolean inDeferredQueue;
-    long deferredSinceMicros;
+    WriteScheduler.@Nullable DeferredWrite deferredWrite;
 
     private final PlayerChannel owner;
     private final Channel channel;
-    private final WriteScheduler scheduler;
+    private final FrameEncoder encoder;
 
-    /** Bounded by the scheduler's maximum deferral and the connection's input rate limit. */
+    /** The socket of a plaintext epoll connection. It is written directly while the pipeline holds no unsent byte. */
+    private final @Nullable Socket socket;
+
+    /** Bounded by the deadline of a deferred write and the connection's input rate limit. */
     private final List<OutboundFrame> queuedFrames = new ArrayList<>(2);
 
-    FrameWriter(PlayerChannel owner, Channel channel, WriteScheduler scheduler) {
+    /** The last write through the pipeline, until it is known to have succeeded. */
+    private @Nullable ChannelFuture pipelineWrite;
+
+    FrameWriter(PlayerChannel owner, ChannelFuture handshakeWrite, FrameEncoder encoder) {
         this.owner = owner;
-        this.channel = channel;
-        this.scheduler = scheduler;
+        this.channel = handshakeWrite.channel();
+        this.encoder = encoder;
+        this.pipelineWrite = handshakeWrite;
+        this.socket = channel.pipeline().get(SslHandler.class) == null && channel instanceof UnixChannel unixChannel
+                ? (Socket) unixChannel.fd()
+                : null;
     }
 
     void enqueueFrame(OutboundFrame frame) {
         queuedFrames.add(frame);
-        scheduler.scheduleWrite(this, frame.isUrgent());
-    }
-
-    /** Hands the queued frames and {@code frame} to the socket before it returns. */
-    void writeFrame(OutboundFrame frame) {
-        queuedFrames.add(frame);
-        writeQueuedFrames();
     }
 
     void writeQueuedFrames() {
+        deferredWrite = null;
         if (queuedFrames.isEmpty()) {
             return;
         }
-        JsonBuffer encodeBuffer = scheduler.getEncodeBuffer();
-        ByteBuf output = channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES);
-
-        for (OutboundFrame frame : queuedFrames) {
-            frame.appendPayload(encodeBuffer.clear());
-            appendHeader(frame.getOpcode(), encodeBuffer.getLength(), output);
-            output.writeBytes(encodeBuffer.getArray(), 0, encodeBuffer.getLength());
-        }
+        ByteBuffer bytes = encoder.encodeFrames(queuedFrames);
         boolean endsWithClose = queuedFrames.getLast() instanceof OutboundFrame.Close;
         queuedFrames.clear();
         if (endsWithClose) {
-            ClosingHandler.writeAndClose(channel, output);
-        } else {
-            channel.writeAndFlush(output, channel.voidPromise());
+            ClosingHandler.writeAndClose(channel, copyRemaining(bytes));
+            owner.onCloseWritten();
+        } else if (!tryDirectWrite(bytes)) {
+            pipelineWrite =
+                    channel.writeAndFlush(copyRemaining(bytes)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            owner.closeIfSlowConsumer();
         }
-        owner.onFramesWritten(endsWithClose);
     }
 
-    /** RFC 6455, section 5.2. Netty's encoder would need a buffer and a promise for each frame. */
-    private static void appendHeader(int opcode, int payloadBytes, ByteBuf output) {
-        output.writeByte(FINAL_FRAGMENT_BIT | opcode);
-        if (payloadBytes < LENGTH_16_BIT) {
-            output.writeByte(payloadBytes);
-        } else if (payloadBytes <= 0xFFFF) {
-            output.writeByte(LENGTH_16_BIT).writeShort(payloadBytes);
-        } else {
-            output.writeByte(LENGTH_64_BIT).writeLong(payloadBytes);
+    /** Returns whether all of {@code bytes} was written, and otherwise leaves the rest in it. */
+    private boolean tryDirectWrite(ByteBuffer bytes) {
+        // The descriptor of a closed socket may already belong to another connection.
+        if (socket == null || !socket.isOpen() || (pipelineWrite != null && !pipelineWrite.isSuccess())) {
+            return false;
         }
+        pipelineWrite = null;
+        try {
+            bytes.position(socket.send(bytes, 0, bytes.limit()));
+        } catch (IOException _) {
+            channel.close();
+        }
+        return !bytes.hasRemaining();
+    }
+
+    private ByteBuf copyRemaining(ByteBuffer bytes) {
+        return channel.alloc().ioBuffer(bytes.remaining()).writeBytes(bytes);
     }
 }

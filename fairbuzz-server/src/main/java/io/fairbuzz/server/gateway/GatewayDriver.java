@@ -85,7 +85,8 @@ final class GatewayDriver implements PlayerService {
 
     @Override
     public long advanceTime(long nowMicros, long drainedUntilMicros) {
-        gateway.flush();
+        // In a burst only ticks flush, because each batch wakes another thread.
+        boolean inBurst = loop.getWriteScheduler().hasBacklog();
         deliverPackets(nowMicros);
         if (nowMicros - tickedAtMicros >= MIN_TICK_INTERVAL_MICROS) {
             tickedAtMicros = nowMicros;
@@ -96,7 +97,9 @@ final class GatewayDriver implements PlayerService {
                 redirectPlayers();
             }
         }
-        gateway.flush();
+        if (!inBurst) {
+            gateway.flush();
+        }
         return inbox.isEmpty() ? tickIntervalMicros : 0;
     }
 

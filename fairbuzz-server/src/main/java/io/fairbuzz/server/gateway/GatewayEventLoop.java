@@ -25,11 +25,18 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     /** The smallest batch of any JDK selector (kqueue), less the selector's own wake-up event. */
     private static final int NIO_MAX_EVENT_COUNT = 255;
 
+    private static final long JOIN_SLICE_MICROS = 1_000;
+
     private record Timeout(long deadlineMicros, Runnable action) {}
 
     private final DrainTracker drainTracker;
     private final WriteScheduler writeScheduler = new WriteScheduler();
+    private final FrameEncoder frameEncoder = new FrameEncoder();
     private final ArrayDeque<Timeout> dueTimeouts = new ArrayDeque<>();
+
+    /** At most one for each connection. */
+    private final ArrayDeque<Runnable> pendingJoins = new ArrayDeque<>();
+
     private @Nullable PlayerService service;
     private @Nullable Future<?> tick;
     private long tickIntervalMicros;
@@ -56,6 +63,15 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     PlayerService getService() {
         return Objects.requireNonNull(service);
+    }
+
+    FrameEncoder getFrameEncoder() {
+        return frameEncoder;
+    }
+
+    /** Runs {@code join} after the input of this iteration, and in slices, so that answers go ahead of a join storm. */
+    void deferJoin(Runnable join) {
+        pendingJoins.add(join);
     }
 
     WriteScheduler getWriteScheduler() {
@@ -91,13 +107,18 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
             while (!dueTimeouts.isEmpty() && dueTimeouts.getFirst().deadlineMicros() < drainedUntilMicros) {
                 dueTimeouts.removeFirst().action().run();
             }
+            long joinDeadlineMicros = getNowMicros() + JOIN_SLICE_MICROS;
+            while (!pendingJoins.isEmpty() && getNowMicros() < joinDeadlineMicros) {
+                pendingJoins.removeFirst().run();
+            }
             long intervalMicros = service == null ? 0 : service.advanceTime(getNowMicros(), drainedUntilMicros);
             if (intervalMicros > 0 && intervalMicros != tickIntervalMicros && !isShuttingDown()) {
                 restartTick(intervalMicros);
             }
             // A write may notify the service, which needs another iteration to act on it.
             boolean hasWritten = writeScheduler.writeSlice();
-            drainTracker.setBlockingAllowed(intervalMicros > 0 && !hasWritten && dueTimeouts.isEmpty());
+            drainTracker.setBlockingAllowed(
+                    intervalMicros > 0 && !hasWritten && dueTimeouts.isEmpty() && pendingJoins.isEmpty());
             int eventCount = super.runIo();
             drainTracker.completeIteration();
             return eventCount;

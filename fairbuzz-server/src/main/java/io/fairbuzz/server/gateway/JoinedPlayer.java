@@ -24,6 +24,9 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
     /** Lets the open prompt and a resent answer follow the welcome before a draining node redirects the player. */
     private static final long MIN_CONNECTION_MICROS = 2_000_000;
 
+    /** Counts from the answer's earliest arrival, and leaves a margin to the 500 ms in which it is owed a frame. */
+    private static final long MAX_RECEIPT_DELAY_MICROS = 400_000;
+
     private final GatewayDriver driver;
     private final PlayerChannel channel;
     private final PlayerIdentity identity;
@@ -31,6 +34,9 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
 
     /** The question whose prompt was sent and whose ruling is outstanding, or 0. */
     private int openQuestion;
+
+    /** The deadline for the oldest answer since the last verdict, or {@code Long.MIN_VALUE}. */
+    private long receiptDeadlineMicros = Long.MIN_VALUE;
 
     private long earliestRedirectMicros = Long.MAX_VALUE;
 
@@ -58,7 +64,10 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
     @Override
     public void onMessage(ClientMessage message, long earliestMicros, long latestMicros) {
         switch (message) {
-            case ClientMessage.Answer answer ->
+            case ClientMessage.Answer answer -> {
+                if (receiptDeadlineMicros == Long.MIN_VALUE) {
+                    receiptDeadlineMicros = earliestMicros + MAX_RECEIPT_DELAY_MICROS;
+                }
                 session.onAnswer(
                         answer.question(),
                         answer.stamp(),
@@ -66,6 +75,7 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
                         answer.choice(),
                         earliestMicros,
                         latestMicros);
+            }
             case ClientMessage.Displayed displayed ->
                 session.onDisplayed(displayed.question(), earliestMicros, latestMicros);
             case ClientMessage.Pong pong -> session.onPong(pong.id(), earliestMicros, latestMicros);
@@ -109,12 +119,14 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
 
     @Override
     public void sendReceipt(int question, long reactionMicros) {
-        channel.sendMessage(new ServerMessage.Receipt(question, reactionMicros));
+        channel.deferMessage(new ServerMessage.Receipt(question, reactionMicros), receiptDeadlineMicros);
+        receiptDeadlineMicros = Long.MIN_VALUE;
     }
 
     @Override
     public void sendRefusal(int question, RefusalReason reason) {
         channel.sendMessage(new ServerMessage.Refusal(question, getWireName(reason), reason.getDetail()));
+        receiptDeadlineMicros = Long.MIN_VALUE;
     }
 
     @Override

@@ -8,30 +8,17 @@ import java.nio.charset.StandardCharsets;
 
 /** A queued WebSocket frame. It is encoded when it is written, so a queued prompt or ruling shares its prefix. */
 sealed interface OutboundFrame {
-    int TEXT_OPCODE = 0x1;
-    int CLOSE_OPCODE = 0x8;
-    int PONG_OPCODE = 0xA;
 
     void appendPayload(JsonBuffer output);
 
     default int getOpcode() {
-        return TEXT_OPCODE;
-    }
-
-    /** Returns whether a room's progress waits for this frame. */
-    default boolean isUrgent() {
-        return true;
+        return FrameHeader.TEXT;
     }
 
     record Message(ServerMessage message) implements OutboundFrame {
         @Override
         public void appendPayload(JsonBuffer output) {
             ServerMessageCodec.encode(message, output);
-        }
-
-        @Override
-        public boolean isUrgent() {
-            return message instanceof ServerMessage.Cutoff;
         }
     }
 
@@ -61,12 +48,7 @@ sealed interface OutboundFrame {
 
         @Override
         public int getOpcode() {
-            return PONG_OPCODE;
-        }
-
-        @Override
-        public boolean isUrgent() {
-            return false;
+            return FrameHeader.PONG;
         }
     }
 
@@ -81,7 +63,7 @@ sealed interface OutboundFrame {
 
         @Override
         public int getOpcode() {
-            return CLOSE_OPCODE;
+            return FrameHeader.CLOSE;
         }
     }
 }

@@ -7,33 +7,23 @@ import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.fairbuzz.protocol.player.ServerMessage;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One player's WebSocket: applies the protocol's limits, stamps arrivals, and passes messages to its listener. */
-final class PlayerChannel extends ChannelInboundHandlerAdapter {
+final class PlayerChannel extends ChannelInboundHandlerAdapter implements FrameReader.Receiver {
     private static final Logger LOGGER = LoggerFactory.getLogger(PlayerChannel.class);
 
     /** Fixed, because the kernel would otherwise buffer megabytes for a client that stopped reading. */
@@ -43,16 +33,15 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter {
     private static final int MAX_UNSENT_BYTES = 64 * 1024;
 
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(MAX_UNSENT_BYTES, MAX_UNSENT_BYTES);
-    private static final byte[] NO_FRAGMENTS = new byte[0];
-    private static final String FRAME_SIZE_REASON = "frame exceeds " + PlayerProtocol.MAX_CLIENT_FRAME_BYTES + " bytes";
 
     private final Channel channel;
     private final GatewayEventLoop loop;
     private final FrameWriter writer;
     private final ConnectionAdmission admission;
     private final FrameRateLimiter rateLimiter = new FrameRateLimiter();
-    private byte[] fragments = NO_FRAGMENTS;
+    private final FrameReader reader = new FrameReader(this);
     private @Nullable Future<?> joinTimeout;
+    private ClientMessage.@Nullable Join pendingJoin;
 
     /** Null before the join and after {@link PlayerListener#onClose}. */
     private @Nullable PlayerListener listener;
@@ -60,17 +49,21 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter {
     /** Once true, no frame is read or queued. */
     private boolean closing;
 
-    PlayerChannel(Channel channel, Duration joinTimeoutDelay, ConnectionAdmission admission) {
-        this.channel = channel;
+    // The arrival interval of the input that is being read.
+    private long earliestMicros;
+    private long latestMicros;
+
+    PlayerChannel(ChannelFuture handshakeWrite, Duration joinTimeoutDelay, ConnectionAdmission admission) {
+        this.channel = handshakeWrite.channel();
         this.admission = admission;
         this.loop = (GatewayEventLoop) channel.eventLoop();
-        this.writer = new FrameWriter(this, channel, loop.getWriteScheduler());
+        this.writer = new FrameWriter(this, handshakeWrite, loop.getFrameEncoder());
         channel.config()
                 .setWriteBufferWaterMark(WATER_MARK)
                 .setOption(ChannelOption.SO_SNDBUF, SOCKET_SEND_BUFFER_BYTES);
 
         joinTimeout = loop.scheduleTimeout(joinTimeoutDelay, () -> {
-            if (listener == null) {
+            if (joinTimeout != null) {
                 close(CloseCodes.POLICY_VIOLATION, "no join within " + joinTimeoutDelay.toMillis() + " ms");
             }
         });
@@ -80,13 +73,23 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter {
     void sendFrame(OutboundFrame frame) {
         if (!closing) {
             writer.enqueueFrame(frame);
+            loop.getWriteScheduler().scheduleWrite(writer);
         }
     }
 
     /** Writes {@code frame} behind the queued frames at once, for a caller that times the write. */
     void writeFrame(OutboundFrame frame) {
         if (!closing) {
-            writer.writeFrame(frame);
+            writer.enqueueFrame(frame);
+            writer.writeQueuedFrames();
+        }
+    }
+
+    /** Queues {@code message}, which in a burst may wait for a later frame until {@code deadlineMicros}. */
+    void deferMessage(ServerMessage message, long deadlineMicros) {
+        if (!closing) {
+            writer.enqueueFrame(new OutboundFrame.Message(message));
+            loop.getWriteScheduler().deferWrite(writer, deadlineMicros);
         }
     }
 
@@ -103,10 +106,12 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter {
         }
     }
 
-    void onFramesWritten(boolean endedWithClose) {
-        if (endedWithClose) {
-            notifyClose(false);
-        } else if (!channel.isWritable() && channel.isActive()) {
+    void onCloseWritten() {
+        notifyClose(false);
+    }
+
+    void closeIfSlowConsumer() {
+        if (!channel.isWritable() && channel.isActive()) {
             close(CloseCodes.POLICY_VIOLATION, "slow consumer: more than " + MAX_UNSENT_BYTES + " unsent bytes");
         }
     }
@@ -114,13 +119,19 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         try {
-            if (!closing && message instanceof WebSocketFrame frame) {
-                handleFrame(frame, loop.getDrainedUntilMicros(), GatewayEventLoop.getNowMicros());
+            if (!closing && message instanceof ByteBuf input) {
+                earliestMicros = loop.getDrainedUntilMicros();
+                latestMicros = GatewayEventLoop.getNowMicros();
+                reader.readFrames(input);
             }
         } finally {
             ReferenceCountUtil.release(message);
         }
     }
+
+    /** Ends the event here; no later handler needs it. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {}
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
@@ -132,62 +143,47 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof CorruptedWebSocketFrameException violation) {
-            if (violation.closeStatus().code() == CloseCodes.FRAME_TOO_LARGE) {
-                close(CloseCodes.FRAME_TOO_LARGE, FRAME_SIZE_REASON);
-            } else {
-                close(CloseCodes.POLICY_VIOLATION, "invalid WebSocket frame");
-            }
-            return;
-        }
+
         if (!(cause instanceof IOException || cause instanceof DecoderException)) {
             LOGGER.error("Closing the connection from {} after an unexpected failure", channel.remoteAddress(), cause);
         }
         context.close();
     }
 
-    private void handleFrame(WebSocketFrame frame, long earliestMicros, long latestMicros) {
+    @Override
+    public boolean admitFrame() {
+        completeJoin();
         if (!rateLimiter.tryAcquire(earliestMicros, latestMicros)) {
             close(
                     CloseCodes.POLICY_VIOLATION,
                     "rate limit: " + PlayerProtocol.MAX_FRAME_BURST + " frames, then "
                             + PlayerProtocol.MAX_FRAMES_PER_SECOND + " per second");
-            return;
         }
-        switch (frame) {
-            case TextWebSocketFrame _, ContinuationWebSocketFrame _ ->
-                handleFragment(frame, earliestMicros, latestMicros);
-            case PingWebSocketFrame ping ->
-                sendFrame(new OutboundFrame.ControlPong(ByteBufUtil.getBytes(ping.content())));
-            case CloseWebSocketFrame closeFrame -> {
-                boolean normalClosure = closeFrame.statusCode() == CloseCodes.NORMAL;
-                close(normalClosure ? CloseCodes.NORMAL : CloseCodes.GOING_AWAY, "");
-                notifyClose(normalClosure);
-            }
-            case BinaryWebSocketFrame _ -> closeForViolation("frames must be text");
-            default -> {} // An unsolicited pong control frame needs no reply.
+        return !closing;
+    }
+
+    @Override
+    public void onControlFrame(int opcode, byte[] payload) {
+        if (opcode == FrameHeader.PING) {
+            sendFrame(new OutboundFrame.ControlPong(payload));
+        } else if (opcode == FrameHeader.CLOSE) {
+            boolean normalClosure =
+                    payload.length >= Short.BYTES && FrameHeader.readUnsignedShort(payload, 0) == CloseCodes.NORMAL;
+            close(normalClosure ? CloseCodes.NORMAL : CloseCodes.GOING_AWAY, "");
+            notifyClose(normalClosure);
         }
     }
 
-    private void handleFragment(WebSocketFrame frame, long earliestMicros, long latestMicros) {
-        ByteBuf content = frame.content();
-        int payloadBytes = fragments.length + content.readableBytes();
-        if (payloadBytes > PlayerProtocol.MAX_CLIENT_FRAME_BYTES) {
-            close(CloseCodes.FRAME_TOO_LARGE, FRAME_SIZE_REASON);
-            return;
-        }
-        byte[] payload = Arrays.copyOf(fragments, payloadBytes);
-        content.readBytes(payload, fragments.length, content.readableBytes());
-        fragments = frame.isFinalFragment() ? NO_FRAGMENTS : payload;
-        if (!frame.isFinalFragment()) {
-            return;
-        }
-        if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(payload), StandardCharsets.UTF_8)) {
-            closeForViolation("frames must be valid UTF-8");
-            return;
-        }
+    @Override
+    public void onViolation(int closeCode, String reason) {
+        sendMessage(new ServerMessage.FrameError("protocol_violation", reason));
+        close(closeCode, reason);
+    }
+
+    @Override
+    public void onText(byte[] bytes, int offset, int length) {
         try {
-            handleMessage(ClientMessageCodec.decode(payload, 0, payloadBytes), earliestMicros, latestMicros);
+            handleMessage(ClientMessageCodec.decode(bytes, offset, length));
         } catch (MalformedMessageException exception) {
             sendMessage(exception.toFrameError());
             if (listener == null) {
@@ -196,20 +192,29 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void handleMessage(ClientMessage message, long earliestMicros, long latestMicros) {
+    private void handleMessage(ClientMessage message) {
         if (listener != null && !(message instanceof ClientMessage.Join)) {
             listener.onMessage(message, earliestMicros, latestMicros);
         } else if (listener == null && message instanceof ClientMessage.Join join) {
             cancelJoinTimeout();
-            listener = loop.getService().acceptJoin(this, join);
+            pendingJoin = join;
+            loop.deferJoin(this::completeJoin);
         } else {
-            closeForViolation("join must be the first frame, and only the first");
+            onViolation(CloseCodes.POLICY_VIOLATION, "join must be the first frame, and only the first");
         }
     }
 
-    private void closeForViolation(String reason) {
-        sendMessage(new ServerMessage.FrameError("protocol_violation", reason));
-        close(CloseCodes.POLICY_VIOLATION, reason);
+    private void completeJoin() {
+        ClientMessage.Join join = pendingJoin;
+        if (join == null || closing) {
+            return;
+        }
+        pendingJoin = null;
+        try {
+            listener = loop.getService().acceptJoin(this, join);
+        } catch (RuntimeException failure) {
+            channel.pipeline().fireExceptionCaught(failure);
+        }
     }
 
     private void cancelJoinTimeout() {

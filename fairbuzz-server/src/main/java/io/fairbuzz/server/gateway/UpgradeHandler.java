@@ -6,6 +6,7 @@ import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -19,7 +20,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
@@ -27,14 +28,12 @@ import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a request for {@code /v1/play} into a {@link PlayerChannel}, and passes every other request to the host API. */
 final class UpgradeHandler extends ChannelInboundHandlerAdapter {
     private static final String WEBSOCKET_VERSION = "13";
-    private static final WebSocketDecoderConfig DECODER_CONFIG = WebSocketDecoderConfig.newBuilder()
-            .maxFramePayloadLength(PlayerProtocol.MAX_CLIENT_FRAME_BYTES)
-            .closeOnProtocolViolation(false)
-            .build();
+
     private static final String HANDSHAKE_PROBLEM = """
             {"type":"about:blank","title":"Bad Request","status":400,"code":"invalid_handshake",\
             "detail":"/v1/play needs a WebSocket handshake with Sec-WebSocket-Version 13"}""";
@@ -107,21 +106,25 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         while (pipeline.last() != this) {
             pipeline.removeLast(); // The host API's handlers, if a proxy reuses its connection.
         }
-        if (!tryHandshake(context.channel(), request)) {
+        ChannelFuture handshakeWrite = tryHandshake(context.channel(), request);
+        if (handshakeWrite == null) {
             rejectHandshake(context.channel());
             return;
         }
-        pipeline.remove(WebSocketFrameEncoder.class); // FrameWriter writes complete frames.
-        PlayerChannel player = new PlayerChannel(context.channel(), handshakeTimeout, admission);
+        // FrameReader and FrameWriter replace the codec that the handshake installs.
+        pipeline.remove(WebSocketFrameEncoder.class);
+        pipeline.remove(WebSocketFrameDecoder.class);
+        PlayerChannel player = new PlayerChannel(handshakeWrite, handshakeTimeout, admission);
         pipeline.replace(this, "player", player);
         if (!admission.tryAdmitPlayer(context.channel())) {
             player.close(CloseCodes.TRY_NEXT_ENDPOINT, "connection limit reached");
         }
     }
 
-    private static boolean tryHandshake(Channel channel, HttpRequest request) {
+    /** Returns the write of the response, or null if {@code request} is not a valid handshake. */
+    private static @Nullable ChannelFuture tryHandshake(Channel channel, HttpRequest request) {
         if (!WEBSOCKET_VERSION.equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
-            return false;
+            return null;
         }
         DefaultFullHttpRequest fullRequest = new DefaultFullHttpRequest(
                 request.protocolVersion(),
@@ -131,12 +134,12 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
                 request.headers(),
                 EmptyHttpHeaders.INSTANCE);
         try {
-            new WebSocketServerHandshaker13(request.uri(), null, DECODER_CONFIG)
+            return new WebSocketServerHandshaker13(request.uri(), null, false, PlayerProtocol.MAX_CLIENT_FRAME_BYTES)
                     .handshake(channel, fullRequest)
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-            return true;
+
         } catch (WebSocketHandshakeException _) {
-            return false;
+            return null;
         }
     }
 

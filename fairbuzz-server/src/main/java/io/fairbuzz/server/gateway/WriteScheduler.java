@@ -1,69 +1,83 @@
 package io.fairbuzz.server.gateway;
 
-import io.fairbuzz.protocol.player.JsonBuffer;
 import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
- * Orders the socket writes of one event loop. A write is the most expensive step of a round, so connections with an
- * urgent frame go first, and each write carries all queued frames of its connection. A connection is in each queue at
- * most once.
+ * Orders the socket writes of one event loop. A write is the most expensive step of a round, and carries all queued
+ * frames of its connection. Deferrable writes are therefore rate-limited: at ordinary load a receipt leaves at once, and
+ * in a burst it waits for the ruling's write or for its deadline.
  */
 final class WriteScheduler {
-    private static final long SLICE_MICROS = 500;
+    private static final long SLICE_MICROS = 1_000;
+    private static final long EARLY_WRITE_INTERVAL_MICROS = 4_000;
+    private static final int EARLY_WRITE_BURST = 128;
 
-    /** After this delay a deferrable frame goes first. The core may use 400 of the 500 ms in which an answer is owed a frame. */
-    private static final long MAX_DEFERRAL_MICROS = 80_000;
-
-    private final ArrayDeque<FrameWriter> urgentWriters = new ArrayDeque<>();
-    private final ArrayDeque<FrameWriter> deferredWriters = new ArrayDeque<>();
-    private final JsonBuffer encodeBuffer = new JsonBuffer();
-
-    /** Returns the scratch buffer that this loop's writers share. */
-    JsonBuffer getEncodeBuffer() {
-        return encodeBuffer;
+    /** Obsolete unless it is still its writer's {@link FrameWriter#deferredWrite}. */
+    record DeferredWrite(FrameWriter writer, long deadlineMicros) implements Comparable<DeferredWrite> {
+        @Override
+        public int compareTo(DeferredWrite other) {
+            return Long.compare(deadlineMicros, other.deadlineMicros);
+        }
     }
 
-    void scheduleWrite(FrameWriter writer, boolean urgent) {
-        if (writer.inUrgentQueue) {
-            return;
-        }
-        if (urgent) {
+    private final Queue<FrameWriter> urgentWriters = new ArrayDeque<>();
+    private final Queue<DeferredWrite> deferredWrites = new PriorityQueue<>();
+
+    /** The token bucket of writes before their deadline: it is empty while this time is in the future. */
+    private long nextEarlyWriteMicros = Long.MIN_VALUE;
+
+    void scheduleWrite(FrameWriter writer) {
+        if (!writer.inUrgentQueue) {
             writer.inUrgentQueue = true;
-            urgentWriters.addLast(writer);
-        } else if (!writer.inDeferredQueue) {
-            writer.inDeferredQueue = true;
-            writer.deferredSinceMicros = GatewayEventLoop.getNowMicros();
-            deferredWriters.addLast(writer);
+            urgentWriters.add(writer);
         }
     }
 
-    /** Writes until both queues are empty or the time slice ends. Returns whether anything was queued. */
+    void deferWrite(FrameWriter writer, long deadlineMicros) {
+        if (writer.deferredWrite == null || deadlineMicros < writer.deferredWrite.deadlineMicros()) {
+            writer.deferredWrite = new DeferredWrite(writer, deadlineMicros);
+            deferredWrites.add(writer.deferredWrite);
+        }
+    }
+
+    /** Returns whether writes are waiting, which after {@link #writeSlice} means that a burst is in progress. */
+    boolean hasBacklog() {
+        return !urgentWriters.isEmpty() || !deferredWrites.isEmpty();
+    }
+
+    /** Writes until no write is due or the time slice ends. Returns whether it wrote. */
     boolean writeSlice() {
-        if (!hasQueuedWriters()) {
+        long startMicros = GatewayEventLoop.getNowMicros();
+        boolean hasWritten = false;
+        for (long nowMicros = startMicros;
+                nowMicros - startMicros < SLICE_MICROS && writeNext(nowMicros);
+                nowMicros = GatewayEventLoop.getNowMicros()) {
+            hasWritten = true;
+        }
+        return hasWritten;
+    }
+
+    private boolean writeNext(long nowMicros) {
+        DeferredWrite deferred = deferredWrites.peek();
+        while (deferred != null && deferred.writer().deferredWrite != deferred) {
+            deferredWrites.remove();
+            deferred = deferredWrites.peek();
+        }
+        if (deferred != null && deferred.deadlineMicros() <= nowMicros) {
+            deferred.writer().writeQueuedFrames();
+        } else if (!urgentWriters.isEmpty()) {
+            FrameWriter writer = urgentWriters.remove();
+            writer.inUrgentQueue = false;
+            writer.writeQueuedFrames();
+        } else if (deferred != null && nextEarlyWriteMicros <= nowMicros) {
+            nextEarlyWriteMicros = EARLY_WRITE_INTERVAL_MICROS
+                    + Math.max(nextEarlyWriteMicros, nowMicros - EARLY_WRITE_BURST * EARLY_WRITE_INTERVAL_MICROS);
+            deferred.writer().writeQueuedFrames();
+        } else {
             return false;
         }
-        long startMicros = GatewayEventLoop.getNowMicros();
-        long nowMicros = startMicros;
-        do {
-            removeNextWriter(nowMicros).writeQueuedFrames();
-            nowMicros = GatewayEventLoop.getNowMicros();
-        } while (hasQueuedWriters() && nowMicros - startMicros < SLICE_MICROS);
         return true;
-    }
-
-    private boolean hasQueuedWriters() {
-        return !urgentWriters.isEmpty() || !deferredWriters.isEmpty();
-    }
-
-    private FrameWriter removeNextWriter(long nowMicros) {
-        FrameWriter oldest = deferredWriters.peekFirst();
-        if (oldest != null
-                && (urgentWriters.isEmpty() || nowMicros - oldest.deferredSinceMicros > MAX_DEFERRAL_MICROS)) {
-            oldest.inDeferredQueue = false;
-            return deferredWriters.removeFirst();
-        }
-        FrameWriter writer = urgentWriters.removeFirst();
-        writer.inUrgentQueue = false;
-        return writer;
     }
 }

@@ -46,7 +46,7 @@ class SocketServerTest {
     private static final ServerMessage WELCOME = new ServerMessage.Welcome("room", "player", List.of());
     private static final ClientMessage JOIN = new ClientMessage.Join("token", "session");
 
-    private record Arrival(ClientMessage message, long earliestMicros, long latestMicros) {}
+    private record Arrival(ClientMessage message, long earliestMicros, long latestMicros, int joinedCount) {}
 
     private final boolean useEpoll;
     private final boolean useTls;
@@ -199,6 +199,61 @@ class SocketServerTest {
     }
 
     @Test
+    void answersTakePriorityOverEarlierJoins() throws Exception {
+        RawWebSocket player = joinPlayer();
+        for (int index = 0; index < 10; index++) {
+            connectClient().upgradeConnection();
+        }
+        CompletableFuture<Void> paused = new CompletableFuture<>();
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        loop.execute(() -> {
+            paused.complete(null);
+            resumed.join();
+        });
+        paused.join();
+        List<RawWebSocket> joiners = clients.subList(1, clients.size());
+        for (RawWebSocket joiner : joiners) {
+            joiner.sendMessage(JOIN);
+        }
+        player.sendMessage(new ClientMessage.Answer(1, "stamp", 200_000, null));
+        resumed.complete(null);
+
+        assertThat(arrivals.take().joinedCount()).isEqualTo(1);
+        for (RawWebSocket joiner : joiners) {
+            assertThat(joiner.readMessage()).isEqualTo(WELCOME);
+        }
+    }
+
+    @Test
+    void burstDefersReceiptsUntilDeadlineOrNextFrame() throws Exception {
+        RawWebSocket client = joinPlayer();
+        PlayerChannel channel = channels.take();
+        ServerMessage receipt = new ServerMessage.Receipt(1, 200_000);
+        int receiptCount = loop.submit(() -> {
+                    WriteScheduler scheduler = loop.getWriteScheduler();
+                    int count = 0;
+                    do {
+                        channel.deferMessage(receipt, Long.MAX_VALUE);
+                        count++;
+                    } while (scheduler.writeSlice() && count < 1000);
+                    assertThat(scheduler.hasBacklog()).isTrue();
+                    channel.deferMessage(receipt, GatewayEventLoop.getNowMicros());
+                    assertThat(scheduler.writeSlice()).isTrue();
+                    channel.deferMessage(receipt, Long.MAX_VALUE);
+                    channel.sendMessage(WELCOME);
+                    assertThat(scheduler.writeSlice()).isTrue();
+                    return count + 2;
+                })
+                .get();
+
+        assertThat(receiptCount).isGreaterThan(128);
+        for (int index = 0; index < receiptCount; index++) {
+            assertThat(client.readMessage()).isEqualTo(receipt);
+        }
+        assertThat(client.readMessage()).isEqualTo(WELCOME);
+    }
+
+    @Test
     void closesConnectionsWithoutRequestOrJoin() throws Exception {
         server.close();
         startServer(1000, Duration.ofSeconds(1));
@@ -293,7 +348,7 @@ class SocketServerTest {
 
         @Override
         public void onMessage(ClientMessage message, long earliestMicros, long latestMicros) {
-            arrivals.add(new Arrival(message, earliestMicros, latestMicros));
+            arrivals.add(new Arrival(message, earliestMicros, latestMicros, channels.size()));
         }
 
         @Override

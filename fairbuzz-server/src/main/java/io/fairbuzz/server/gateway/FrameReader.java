@@ -1,0 +1,139 @@
+package io.fairbuzz.server.gateway;
+
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.PlayerProtocol;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits one client's byte stream into WebSocket messages (RFC 6455, section 5). Unlike Netty's decoder it needs no
+ * buffer, frame object or pipeline stage for each frame. Between reads it holds at most one frame and one message.
+ */
+final class FrameReader {
+    /** Arrays are valid only during a call. */
+    interface Receiver {
+        /** Called before each frame is delivered. Returning false discards the rest of the input. */
+        boolean admitFrame();
+
+        /** Receives a complete message of valid UTF-8. */
+        void onText(byte[] bytes, int offset, int length);
+
+        void onControlFrame(int opcode, byte[] payload);
+
+        /** The stream is unusable from here on. */
+        void onViolation(int closeCode, String reason);
+    }
+
+    private static final byte[] NO_BYTES = new byte[0];
+    private static final int MASK_BYTES = 4;
+    private static final int INCOMPLETE = 0;
+    private static final int STOPPED = -1;
+
+    private final Receiver receiver;
+    private byte[] incompleteFrame = NO_BYTES;
+
+    /** Not null exactly while a fragmented message is in progress. */
+    private byte @Nullable [] fragments;
+
+    FrameReader(Receiver receiver) {
+        this.receiver = receiver;
+    }
+
+    void readFrames(ByteBuf input) {
+        byte[] bytes = new byte[incompleteFrame.length + input.readableBytes()];
+        System.arraycopy(incompleteFrame, 0, bytes, 0, incompleteFrame.length);
+        input.getBytes(input.readerIndex(), bytes, incompleteFrame.length, bytes.length - incompleteFrame.length);
+        incompleteFrame = NO_BYTES;
+        for (int offset = 0; offset < bytes.length; ) {
+            int frameBytes = readFrame(bytes, offset);
+            if (frameBytes == INCOMPLETE) {
+                incompleteFrame = Arrays.copyOfRange(bytes, offset, bytes.length);
+            }
+            if (frameBytes <= 0) {
+                return;
+            }
+            offset += frameBytes;
+        }
+    }
+
+    /** Returns the size of the frame at {@code offset}, {@link #INCOMPLETE} or {@link #STOPPED}. */
+    private int readFrame(byte[] bytes, int offset) {
+        // The shortest masked frame has 6 bytes, so 4 never delay a valid one.
+        if (bytes.length - offset < 2 || (bytes[offset + 1] < 0 && bytes.length - offset < 4)) {
+            return INCOMPLETE;
+        }
+        boolean isFinal = bytes[offset] < 0;
+        int opcode = bytes[offset] & 0x7F; // Includes the reserved bits, which must be 0.
+        int lengthCode = bytes[offset + 1] & 0x7F;
+        if (bytes[offset + 1] >= 0 || !isValidHeader(opcode, isFinal, lengthCode)) {
+            return stopReading(CloseCodes.POLICY_VIOLATION, "frames must be masked WebSocket text or control frames");
+        }
+        boolean hasExtendedLength = lengthCode == FrameHeader.LENGTH_16_BIT;
+        int length = hasExtendedLength ? FrameHeader.readUnsignedShort(bytes, offset + 2) : lengthCode;
+        int earlierBytes = opcode == FrameHeader.CONTINUATION && fragments != null ? fragments.length : 0;
+        if (lengthCode == FrameHeader.LENGTH_64_BIT || earlierBytes + length > PlayerProtocol.MAX_CLIENT_FRAME_BYTES) {
+            return stopReading(
+                    CloseCodes.FRAME_TOO_LARGE, "frame exceeds " + PlayerProtocol.MAX_CLIENT_FRAME_BYTES + " bytes");
+        }
+        int maskOffset = offset + (hasExtendedLength ? 4 : 2);
+        int payloadOffset = maskOffset + MASK_BYTES;
+        if (payloadOffset + length > bytes.length) {
+            return INCOMPLETE;
+        }
+        if (!receiver.admitFrame()) {
+            return STOPPED;
+        }
+        for (int index = 0; index < length; index++) {
+            bytes[payloadOffset + index] ^= bytes[maskOffset + (index & (MASK_BYTES - 1))];
+        }
+        if (opcode >= FrameHeader.CLOSE) {
+            receiver.onControlFrame(opcode, Arrays.copyOfRange(bytes, payloadOffset, payloadOffset + length));
+        } else if (!deliverFragment(bytes, payloadOffset, length, isFinal)) {
+            return stopReading(CloseCodes.POLICY_VIOLATION, "frames must be valid UTF-8");
+        }
+        return payloadOffset + length - offset;
+    }
+
+    private boolean isValidHeader(int opcode, boolean isFinal, int lengthCode) {
+        return switch (opcode) {
+            case FrameHeader.TEXT -> fragments == null;
+            case FrameHeader.CONTINUATION -> fragments != null;
+            case FrameHeader.CLOSE, FrameHeader.PING, FrameHeader.PONG ->
+                isFinal && lengthCode < FrameHeader.LENGTH_16_BIT;
+            default -> false;
+        };
+    }
+
+    /** Returns false if the fragment completes a message that is not UTF-8. */
+    private boolean deliverFragment(byte[] bytes, int offset, int length, boolean isFinal) {
+        if (isFinal && fragments == null) {
+            return deliverText(bytes, offset, length);
+        }
+        byte[] earlier = fragments == null ? NO_BYTES : fragments;
+        byte[] message = Arrays.copyOf(earlier, earlier.length + length);
+        System.arraycopy(bytes, offset, message, earlier.length, length);
+        fragments = isFinal ? null : message;
+        return !isFinal || deliverText(message, 0, message.length);
+    }
+
+    private boolean deliverText(byte[] bytes, int offset, int length) {
+        int allBits = 0;
+        for (int index = offset; index < offset + length; index++) {
+            allBits |= bytes[index];
+        }
+        if (allBits < 0 && !ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes, offset, length), StandardCharsets.UTF_8)) {
+            return false;
+        }
+        receiver.onText(bytes, offset, length);
+        return true;
+    }
+
+    private int stopReading(int closeCode, String reason) {
+        receiver.onViolation(closeCode, reason);
+        return STOPPED;
+    }
+}
