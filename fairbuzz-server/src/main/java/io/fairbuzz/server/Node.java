@@ -25,6 +25,7 @@ import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.transport.CertificateAuthority;
 import io.fairbuzz.server.transport.NettyNodeTransport;
 import io.fairbuzz.server.transport.NodeCredentials;
+import io.fairbuzz.server.warmup.NodeWarmUp;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -56,8 +57,10 @@ public final class Node implements AutoCloseable {
     private final int eventLoopCount;
     private final int maxConnectionCount;
     private final Duration shutdownTimeout;
+    private final Duration warmUpTimeLimit;
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
     private volatile @Nullable ClusterAgent agent;
+    private volatile @Nullable NodeWarmUp warmUp;
 
     private Node(Settings settings) {
         config = NodeConfig.parse(settings);
@@ -69,6 +72,7 @@ public final class Node implements AutoCloseable {
         maxConnectionCount = settings.getInt(
                 "client.max_connections", ClientPortOptions.computeDefaultMaxConnectionCount(), 1, Integer.MAX_VALUE);
         shutdownTimeout = Duration.ofMillis(settings.getInt("node.shutdown_timeout_ms", 30_000, 0, 600_000));
+        warmUpTimeLimit = Duration.ofMillis(settings.getInt("node.warm_up_ms", 6_000, 0, 600_000));
         settings.rejectUnknownKeys();
     }
 
@@ -130,6 +134,7 @@ public final class Node implements AutoCloseable {
                 cluster,
                 openClientPort::isDone,
                 meters));
+        boolean restarted = !shards.listStoredShards().isEmpty();
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, cluster, shards));
 
         HostApi hostApi =
@@ -159,6 +164,11 @@ public final class Node implements AutoCloseable {
                 portOptions, router, security, (roomId, _) -> endpoints.selectEndpoints(roomId, config.nodeId())));
         transport.addDisconnectListener(clientPort::onNodeDisconnected);
         openClientPort.complete(clientPort);
+        warmUp = addComponent(NodeWarmUp.start(
+                config.dataDirectory().resolve("warm-up"),
+                restarted,
+                warmUpTimeLimit,
+                clientPort::getPlayerConnectionCount));
         agent = newAgent;
         LOGGER.info(
                 "Node {} listens on {} for clients and on {} for nodes",
@@ -169,7 +179,8 @@ public final class Node implements AutoCloseable {
 
     private boolean isReady() {
         ClusterAgent runningAgent = agent;
-        return runningAgent != null && runningAgent.isReady();
+        NodeWarmUp startedWarmUp = warmUp;
+        return runningAgent != null && runningAgent.isReady() && startedWarmUp != null && startedWarmUp.isFinished();
     }
 
     private NodeCredentials loadCredentials() {

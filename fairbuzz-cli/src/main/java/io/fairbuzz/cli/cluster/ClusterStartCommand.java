@@ -55,7 +55,7 @@ final class ClusterStartCommand implements Callable<Integer> {
         LocalClusterOptions options =
                 LocalClusterOptions.of(directory, count).withBasePort(basePort).withNodeSettings(slot -> overrides);
         try (LocalCluster cluster =
-                LocalCluster.start(serverCpus == null ? options : options.withServerCpus(serverCpus))) {
+                LocalCluster.start((serverCpus == null ? options : options.withServerCpus(serverCpus)).withWarmUp())) {
             cluster.getManifest()
                     .nodes()
                     .forEach(node -> System.out.printf(

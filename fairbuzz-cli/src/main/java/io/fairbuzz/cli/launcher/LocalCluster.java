@@ -202,6 +202,9 @@ public final class LocalCluster implements AutoCloseable {
         settings.put("client.listen", NodeSlot.HOST + ":" + slot.getClientPort());
         settings.put("peer.listen", NodeSlot.HOST + ":" + slot.getPeerPort());
         settings.put("peer.advertise", NodeSlot.HOST + ":" + slot.getPeerPort());
+        if (!options.warmUp()) {
+            settings.putIfAbsent("node.warm_up_ms", "0");
+        }
         settings.putAll(options.nodeSettings().apply(slot));
         return settings;
     }

@@ -14,6 +14,7 @@ import java.util.function.Function;
  * @param jvmOptions appended to the default JVM options of each node
  * @param nodeSettings settings that override a node's defaults, such as {@code peer.advertise} and {@code
  *     peer.source_address}; called once for each node, before that node starts
+ * @param warmUp whether the nodes warm up before they report ready
  */
 public record LocalClusterOptions(
         Path directory,
@@ -21,7 +22,8 @@ public record LocalClusterOptions(
         int basePort,
         List<Integer> serverCpus,
         List<String> jvmOptions,
-        Function<NodeSlot, Map<String, String>> nodeSettings) {
+        Function<NodeSlot, Map<String, String>> nodeSettings,
+        boolean warmUp) {
     public static final int ANY_FREE_PORTS = 0;
     private static final int MAX_NODE_COUNT = 1000;
 
@@ -37,24 +39,32 @@ public record LocalClusterOptions(
     }
 
     public static LocalClusterOptions of(Path directory, int nodeCount) {
-        return new LocalClusterOptions(directory, nodeCount, ANY_FREE_PORTS, List.of(), List.of(), slot -> Map.of());
+        return new LocalClusterOptions(
+                directory, nodeCount, ANY_FREE_PORTS, List.of(), List.of(), slot -> Map.of(), false);
+    }
+
+    /** Enables the warm-up unless the nodes must share cores, where it would cost much time and gain little. */
+    public LocalClusterOptions withWarmUp() {
+        int cpuCount = serverCpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : serverCpus.size();
+        return new LocalClusterOptions(
+                directory, nodeCount, basePort, serverCpus, jvmOptions, nodeSettings, cpuCount >= nodeCount);
     }
 
     public LocalClusterOptions withBasePort(int port) {
-        return new LocalClusterOptions(directory, nodeCount, port, serverCpus, jvmOptions, nodeSettings);
+        return new LocalClusterOptions(directory, nodeCount, port, serverCpus, jvmOptions, nodeSettings, warmUp);
     }
 
     /** Takes the CPUs in the syntax of {@code taskset -c}, such as {@code 0-7,16}. */
     public LocalClusterOptions withServerCpus(String cpuList) {
         return new LocalClusterOptions(
-                directory, nodeCount, basePort, CpuList.parse(cpuList), jvmOptions, nodeSettings);
+                directory, nodeCount, basePort, CpuList.parse(cpuList), jvmOptions, nodeSettings, warmUp);
     }
 
     public LocalClusterOptions withJvmOptions(List<String> options) {
-        return new LocalClusterOptions(directory, nodeCount, basePort, serverCpus, options, nodeSettings);
+        return new LocalClusterOptions(directory, nodeCount, basePort, serverCpus, options, nodeSettings, warmUp);
     }
 
     public LocalClusterOptions withNodeSettings(Function<NodeSlot, Map<String, String>> settings) {
-        return new LocalClusterOptions(directory, nodeCount, basePort, serverCpus, jvmOptions, settings);
+        return new LocalClusterOptions(directory, nodeCount, basePort, serverCpus, jvmOptions, settings, warmUp);
     }
 }

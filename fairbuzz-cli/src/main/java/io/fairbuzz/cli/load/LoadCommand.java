@@ -78,8 +78,8 @@ public final class LoadCommand implements Callable<Integer> {
                 LocalClusterOptions.of(directory, size).withBasePort(basePort);
         System.out.println("Starting " + size + " nodes in " + directory);
         Report report;
-        try (LocalCluster cluster =
-                LocalCluster.start(serverCpus == null ? clusterOptions : clusterOptions.withServerCpus(serverCpus))) {
+        try (LocalCluster cluster = LocalCluster.start(
+                (serverCpus == null ? clusterOptions : clusterOptions.withServerCpus(serverCpus)).withWarmUp())) {
             report = runWorkload(output, cluster.getManifestFile());
         }
         if (report.hasPassed()) {

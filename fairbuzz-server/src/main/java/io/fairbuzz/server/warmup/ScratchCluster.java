@@ -1,0 +1,105 @@
+package io.fairbuzz.server.warmup;
+
+import io.fairbuzz.server.api.HostApi;
+import io.fairbuzz.server.auth.ClientSecurity;
+import io.fairbuzz.server.auth.KeyFile;
+import io.fairbuzz.server.cluster.Member;
+import io.fairbuzz.server.config.HostPort;
+import io.fairbuzz.server.gateway.ClientPort;
+import io.fairbuzz.server.gateway.ClientPortOptions;
+import io.fairbuzz.server.replication.RaftReplicationService;
+import io.fairbuzz.server.replication.ReplicationOptions;
+import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.shard.LinkRouter;
+import io.fairbuzz.server.shard.RoutingShardClient;
+import io.fairbuzz.server.shard.ShardHost;
+import io.fairbuzz.server.transport.CertificateAuthority;
+import io.fairbuzz.server.transport.NettyNodeTransport;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+
+/** Three nodes in this process, with their own keys, meters and files. They share no state with the real node. */
+final class ScratchCluster implements AutoCloseable {
+    /** Not 127.0.0.1, where an ephemeral port could be one that another starting node is about to bind. */
+    static final InetAddress ADDRESS = InetAddress.ofLiteral("127.0.201.1");
+
+    private final KeyFile keys = KeyFile.generate();
+    private final ClientSecurity security = ClientSecurity.fromKeys(keys);
+    private final CertificateAuthority authority = CertificateAuthority.generate();
+    private final ScratchMap map = new ScratchMap();
+
+    /** Closed from first to last. All transports come last, so that no running replica reports a lost peer. */
+    private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+    void startNodes(Path directory) throws IOException {
+        List<ShardHost> hosts = new ArrayList<>();
+        for (String nodeId : ScratchMap.NODE_IDS) {
+            hosts.add(startNode(nodeId, directory.resolve(nodeId)));
+        }
+        hosts.reversed().forEach(host -> host.startReplica(ScratchMap.SHARD, ScratchMap.NODE_IDS));
+    }
+
+    String getApiKey() {
+        return keys.apiKeys().getFirst();
+    }
+
+    /** Returns the members, preferred leader first. */
+    List<Member> getMembers() {
+        return map.getMembers();
+    }
+
+    @Override
+    public void close() throws Exception {
+        for (AutoCloseable component : components) {
+            component.close();
+        }
+    }
+
+    private ShardHost startNode(String nodeId, Path directory) throws IOException {
+        InetSocketAddress anyPort = new InetSocketAddress(ADDRESS, 0);
+        PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        NettyNodeTransport transport = new NettyNodeTransport(
+                authority.issue(nodeId),
+                peerId -> Objects.requireNonNull(map.findMember(peerId))
+                        .peerAddress()
+                        .resolveAddress(),
+                ADDRESS,
+                meters);
+        components.addLast(transport);
+        ReplicationService replication =
+                addComponent(new RaftReplicationService(transport, ReplicationOptions.createDefault(), meters));
+        LinkRouter router = new LinkRouter(transport, map);
+        ShardHost shards = addComponent(new ShardHost(directory, replication, router, map, () -> true, meters));
+        RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, map, shards));
+        HostApi hostApi = addComponent(new HostApi(shardClient, map, map, transport, security, meters, () -> true));
+        ClientPort port = addComponent(ClientPort.start(
+                new ClientPortOptions(anyPort, 1, 1000, null, hostApi::configurePipeline, meters),
+                router,
+                security,
+                (_, _) -> List.of()));
+        String host = ADDRESS.getHostAddress();
+        map.addMember(new Member(
+                nodeId,
+                "http://" + host + ":" + port.getLocalAddress().getPort(),
+                new HostPort(host, transport.listen(anyPort).getPort()),
+                nodeId,
+                "default",
+                true,
+                false));
+        return shards;
+    }
+
+    private <T extends AutoCloseable> T addComponent(T component) {
+        components.addFirst(component);
+        return component;
+    }
+}

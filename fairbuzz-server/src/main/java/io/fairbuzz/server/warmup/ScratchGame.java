@@ -1,0 +1,128 @@
+package io.fairbuzz.server.warmup;
+
+import io.fairbuzz.protocol.host.CreatedRoom;
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.PlayerGrant;
+import io.fairbuzz.protocol.host.TokenResponse;
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.MalformedMessageException;
+import io.fairbuzz.protocol.player.ServerMessage;
+import io.fairbuzz.server.cluster.Member;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Hosts and plays rooms on a {@link ScratchCluster}, with every common kind of input and without waiting. */
+final class ScratchGame implements AutoCloseable {
+    private static final int ROOM_COUNT = 24;
+    private static final int SMALL_ROOM_SIZE = 4;
+
+    /** Large enough for the merging path of the JDK's sort. */
+    private static final int LARGE_ROOM_SIZE = 70;
+
+    private record Player(String token, ScratchConnection connection) {}
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ScratchCluster cluster;
+    private final List<ScratchConnection> hosts = new ArrayList<>();
+    private final List<String> roomPaths = new ArrayList<>();
+    private final List<Player> players = new ArrayList<>();
+
+    ScratchGame(ScratchCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void seatPlayers() throws IOException, MalformedMessageException {
+        for (Member member : cluster.getMembers()) {
+            hosts.add(new ScratchConnection(member));
+        }
+        for (int index = 0; index < ROOM_COUNT; index++) {
+            String path = "/v1/rooms/"
+                    + HostJson.decode(callApi("POST", "/v1/rooms", "{}"), CreatedRoom.class)
+                            .roomId();
+            roomPaths.add(path);
+            String body = IntStream.range(0, index == 0 ? LARGE_ROOM_SIZE : SMALL_ROOM_SIZE)
+                    .mapToObj(playerIndex -> "\"p" + playerIndex + "\"")
+                    .collect(Collectors.joining(",", "{\"player_ids\":[", "]}"));
+            for (PlayerGrant grant : HostJson.decode(callApi("POST", path + "/tokens", body), TokenResponse.class)
+                    .tokens()) {
+                players.add(connectPlayer(grant.token()));
+            }
+        }
+        for (Player player : players) {
+            player.connection().readMessage(ServerMessage.Welcome.class);
+        }
+    }
+
+    void playRound(int question) throws IOException, MalformedMessageException {
+        openQuestions(question);
+        for (Player player : players) {
+            respondToPrompt(player.connection());
+        }
+        for (Player player : players) {
+            player.connection().readMessage(ServerMessage.Ruling.class);
+        }
+        callApi("GET", roomPaths.getLast() + "/questions/" + question + "/ruling?limit=10", "");
+
+        int index = random.nextInt(players.size());
+        players.get(index).connection().close();
+        players.set(index, connectPlayer(players.get(index).token()));
+        players.get(index).connection().readMessage(ServerMessage.Welcome.class);
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Player player : players) {
+            player.connection().close();
+        }
+        for (ScratchConnection host : hosts) {
+            host.close();
+        }
+    }
+
+    private void openQuestions(int question) throws IOException {
+        String body = "{\"prompt\":{\"text\":\"warm-up\",\"round\":" + question
+                + "},\"answer_window_ms\":1000,\"min_reaction_ms\":1"
+                + (question % 2 == 0 ? ",\"correct_choices\":[\"a\"]" : "")
+                + (question % 5 == 0 ? ",\"close_after\":{\"answer_count\":1,\"trailing_ms\":10}}" : "}");
+        ScratchConnection host = hosts.get(question % hosts.size());
+        for (String path : roomPaths) {
+            sendRequest(host, "PUT", path + "/questions/" + question, body);
+        }
+        for (int index = 0; index < roomPaths.size(); index++) {
+            host.readResponse();
+        }
+    }
+
+    /** Reactions stay within the upper bound's tolerance of 20 ms, so they are valid at once. A few are false starts. */
+    private void respondToPrompt(ScratchConnection connection) throws IOException, MalformedMessageException {
+        ServerMessage.Prompt prompt = connection.readMessage(ServerMessage.Prompt.class);
+        connection.sendMessage(new ClientMessage.Displayed(prompt.question()));
+        ClientMessage answer = new ClientMessage.Answer(
+                prompt.question(), prompt.stamp(), random.nextInt(20_000), random.nextBoolean() ? "a" : null);
+        int behavior = random.nextInt(16);
+        connection.sendMessage(behavior == 0 ? new ClientMessage.Pass(prompt.question()) : answer);
+        if (behavior == 1) {
+            connection.sendMessage(answer);
+        }
+    }
+
+    private Player connectPlayer(String token) throws IOException {
+        List<Member> members = cluster.getMembers();
+        ScratchConnection connection = new ScratchConnection(members.get(random.nextInt(members.size())));
+        connection.joinRoom(token);
+        return new Player(token, connection);
+    }
+
+    private byte[] callApi(String method, String path, String body) throws IOException {
+        sendRequest(hosts.getFirst(), method, path, body);
+        return hosts.getFirst().readResponse();
+    }
+
+    private void sendRequest(ScratchConnection host, String method, String path, String body) throws IOException {
+        host.sendRequest(method, path, "Authorization: Bearer " + cluster.getApiKey(), body);
+    }
+}
