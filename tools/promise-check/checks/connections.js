@@ -1,0 +1,142 @@
+// Promises of the player protocol that must also hold under faults.
+import { isDeepStrictEqual } from 'node:util';
+import { getFrames, isExcluded } from './model.js';
+
+/** @import {Check, ConnectionRecord, Expect, Model} from './model.js' */
+
+const ANSWER_FRAME_TIMEOUT_MS = 500;
+/** The frames that follow a welcome arrive within this time. */
+const REPLAY_TIMEOUT_MS = 2000;
+
+/**
+ * Expects a frame within a timeout after each frame for which `getTimeoutMs` returns one, unless the node was paused,
+ * killed or cut off from its players. Returns the longest wait as evidence.
+ * @param {Model} model @param {Expect} expect
+ * @param {(event: import('../history.js').FrameEvent, nextMs?: number) => number | undefined} getTimeoutMs
+ */
+function expectTimelyFrames(model, expect, getTimeoutMs) {
+  let maxWaitMs = 0;
+  for (const { frames, close, nodeId, connectionId } of model.connections.values()) {
+    let nextMs;
+    for (const [index, event] of frames.entries()) {
+      nextMs = event.frame.next_ms ?? nextMs;
+      const timeoutMs = getTimeoutMs(event, nextMs);
+      let nextIndex = index + 1;
+      while (frames[nextIndex]?.kind === 'sent') nextIndex++;
+      const endAt = (frames[nextIndex] ?? close ?? event).at;
+      if (timeoutMs === undefined || model.hasOutage(nodeId, event.at, endAt)) continue;
+      const rawWaitMs = endAt - event.at;
+      const waitMs = Math.round(
+        rawWaitMs - (rawWaitMs > maxWaitMs || rawWaitMs > timeoutMs ? model.getCheckerLagMs(event.at, endAt) : 0),
+      );
+      maxWaitMs = Math.max(maxWaitMs, waitMs);
+      expect(
+        waitMs <= timeoutMs,
+        () => `connection ${connectionId} to ${nodeId} waited ${waitMs} ms from ${event.at} ms`,
+      );
+    }
+  }
+  return `the longest wait was ${maxWaitMs} ms`;
+}
+
+/** @param {Model} model @param {ConnectionRecord} connection @param {number} at */
+function wasReplaced(model, { roomId, playerId, sessionId }, at) {
+  return model.getSessions(roomId, playerId).findLast(({ startAt }) => startAt <= at)?.sessionId !== sessionId;
+}
+
+/** @type {Check[]} */
+export const CONNECTION_CHECKS = [
+  {
+    name: 'C1 prompts_are_faithful',
+    subject: 'prompts had the accepted body and the right eligibility, and no correct choice',
+    run(model, expect) {
+      for (const turn of model.turns) {
+        const { prompt, answer_window_ms, correct_choices = [] } = turn.round.body;
+        for (const { frame } of getFrames(turn, 'prompt')) {
+          const text = JSON.stringify(frame);
+          const isEqual = isDeepStrictEqual(
+            [frame.prompt, frame.answer_window_ms, frame.eligible === false],
+            [prompt, answer_window_ms, isExcluded(turn)],
+          );
+          expect(
+            isEqual && !correct_choices.some((/** @type {string} */ choice) => text.includes(choice)),
+            () => `${turn.name}: ${text}`,
+          );
+        }
+      }
+    },
+  },
+  {
+    name: 'C2 elapsed_time',
+    subject: "prompts had elapsed_us exactly for a new session, and never above the question's age",
+    run(model, expect) {
+      for (const turn of model.turns) {
+        const { roomId, requestedAt, openSeenAt } = turn.round;
+        const sessions = model.getSessions(roomId, turn.playerId);
+        for (const { frame, connection, at } of getFrames(turn, 'prompt')) {
+          const [session] = sessions.filter(({ sessionId }) => sessionId === connection.sessionId);
+          expect(
+            frame.elapsed_us === undefined
+              ? session.startAt <= openSeenAt
+              : session.at >= requestedAt && frame.elapsed_us <= (at - requestedAt) * 1000,
+            () => `${turn.name}: elapsed_us ${frame.elapsed_us} at ${at} ms`,
+          );
+        }
+      }
+    },
+  },
+  {
+    name: 'C3 rulings_reach_connections',
+    subject: 'rulings reached a connection that was open for them, or followed its welcome',
+    run(model, expect) {
+      for (const connection of model.connections.values()) {
+        const { frames, roomId, playerId, connectionId } = connection;
+        const welcomedAt = frames.find(({ frame }) => frame.type === 'welcome')?.at ?? Infinity;
+        const received = frames.filter(({ kind }) => kind === 'received');
+        const lastPrompt = received.findLast(({ frame }) => frame.type === 'prompt')?.frame.question ?? 0;
+        const questions = received.filter(({ frame }) => frame.type === 'ruling').map(({ frame }) => frame.question);
+        for (let round = model.getRound(roomId, 1); round.ruling; round = model.getRound(roomId, round.question + 1)) {
+          const { question, requestedAt, rulingSeenAt, name } = round;
+          const turn = round.turns.get(playerId);
+          if (!turn || !model.isSeated(turn)) continue;
+          const wasLatest =
+            rulingSeenAt < connection.at && model.getRound(roomId, question + 1).rulingSeenAt >= connection.at;
+          if (wasLatest && received.some(({ at }) => at > welcomedAt + REPLAY_TIMEOUT_MS)) {
+            expect(questions[0] >= question, () => `${name} did not follow the welcome of connection ${connectionId}`);
+          } else if (welcomedAt < requestedAt && question < lastPrompt) {
+            expect(questions.includes(question), () => `${name} skipped connection ${connectionId}`);
+          }
+        }
+      }
+    },
+  },
+  {
+    name: 'C4 close_codes',
+    subject: 'connections got no error frame, no 4001 or 4004, and 4003 only after a reload',
+    run(model, expect) {
+      for (const connection of model.connections.values()) {
+        const { close, frames, connectionId } = connection;
+        const isAllowed =
+          !close ||
+          [1001, 1006, 4002].includes(close.code) ||
+          (close.code === 4003 && wasReplaced(model, connection, close.at));
+        expect(
+          isAllowed && frames.every(({ frame }) => frame.type !== 'error'),
+          () => `connection ${connectionId}: close code ${close?.code} or an error frame`,
+        );
+      }
+    },
+  },
+  {
+    name: 'C5 frame_gap',
+    subject: 'gaps between frames were within next_ms',
+    run: (model, expect) =>
+      expectTimelyFrames(model, expect, ({ kind }, nextMs) => (kind === 'received' ? nextMs : undefined)),
+  },
+  {
+    name: 'C5 frame_after_answer',
+    subject: `answers were followed by a frame within ${ANSWER_FRAME_TIMEOUT_MS} ms`,
+    run: (model, expect) =>
+      expectTimelyFrames(model, expect, ({ frame }) => (frame.type === 'answer' ? ANSWER_FRAME_TIMEOUT_MS : undefined)),
+  },
+];

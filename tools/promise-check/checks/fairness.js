@@ -1,0 +1,134 @@
+// P5 to P7: faults, slow links and pauses cost time, never an honest answer.
+import { getFrames, getVerdicts, isExcluded, overlapsInterval } from './model.js';
+
+/** @import {Check, ConnectionRecord, Expect, Model, Round, Turn} from './model.js' */
+
+/** Behaviors whose first stamped answer is the planned one, at the planned time. */
+const TIMELY_BEHAVIORS = ['honest', 'duplicate', 'conflict', 'hedge', 'reconnect', 'wrong_stamp'];
+/** A voluntary reconnect may lose 1 s on a faulty endpoint, which only a `max_link_delay_ms` of this size covers. */
+const RECONNECT_DELAY_MS = 3000;
+/** Timer granularity and stalls too short to be recorded. */
+const SCHEDULING_MARGIN_MS = 100;
+/** Far above the 20 ms of a fiber link, and below every long pause. */
+const MAX_FIBER_ESTIMATE_MS = 600;
+/** A slower reply, which a stall of the checker causes, is a real delay spike to the server. */
+const MAX_FIBER_REPLY_MS = 60;
+
+/** @param {Model} model @param {Round} round */
+function getFaultClass(model, { requestedAt, rulingSeenAt }) {
+  const faults = model.faults.filter((fault) => overlapsInterval(fault, requestedAt, rulingSeenAt));
+  if (faults.length === 0) return 'none';
+  return faults.every(({ action }) => action.includes('pause')) ? 'pause' : 'failure';
+}
+
+/**
+ * Requires the planned reaction of every honest, seated player in the ranking, even if the prompt never came. Only
+ * the checker's own stalls excuse a missing one; an injected fault never does.
+ * @param {Model} model @param {Expect} expect @param {ReturnType<typeof getFaultClass>} faultClass
+ */
+function expectPlannedAnswers(model, expect, faultClass) {
+  const rounds = model.ruledRounds.filter((round) => getFaultClass(model, round) === faultClass);
+  let excusedCount = 0;
+  for (const round of rounds) {
+    const settings = model.roomSettings.get(round.roomId);
+    const lagMs = model.getCheckerLagMs(round.requestedAt, round.rulingSeenAt) + SCHEDULING_MARGIN_MS;
+    for (const turn of round.turns.values()) {
+      const { plan } = turn;
+      if (!plan || !TIMELY_BEHAVIORS.includes(plan.behavior) || !model.isSeated(turn) || isExcluded(turn)) continue;
+      if (plan.reactionUs > round.ruling.cutoff_us) continue;
+      if (plan.behavior === 'reconnect' && settings.max_link_delay_ms < RECONNECT_DELAY_MS) continue;
+      if (changedSession(model, turn)) continue;
+      const isRanked = turn.entry?.reaction_us === plan.reactionUs;
+      if (!isRanked && plan.downlinkMs + plan.uplinkMs + lagMs > settings.min_allowance_ms) excusedCount++;
+      else expect(isRanked, () => describeLostAnswer(turn));
+    }
+  }
+  return `${rounds.length} rulings, ${excusedCount} answers excused by checker lag`;
+}
+
+/** A reload may outlast its question, and the new session then starts the next one late. @param {Model} model @param {Turn} turn */
+function changedSession(model, { round, playerId }) {
+  return model
+    .getSessions(round.roomId, playerId)
+    .some((session) => overlapsInterval(session, round.requestedAt, round.rulingSeenAt));
+}
+
+/** @param {Turn} turn */
+function describeLostAnswer(turn) {
+  const outcome =
+    getVerdicts(turn)[0]?.frame.reason ?? (getFrames(turn, 'prompt').length > 0 ? 'not ranked' : 'no prompt');
+  return `${turn.name}: ${outcome} (${turn.plan?.profile}, ${turn.plan?.behavior}, opened at ${turn.round.requestedAt} ms)`;
+}
+
+/** @param {Round} round */
+function wasWonByLaterArrival({ turns, ruling }) {
+  const getSentAt = (/** @type {Turn} */ turn) => getFrames(turn, 'answer')[0]?.at;
+  const winner = turns.get(ruling.winner);
+  return (
+    winner &&
+    [...turns.values()].some((turn) => turn.entry?.rank > winner.entry?.rank && getSentAt(turn) < getSentAt(winner))
+  );
+}
+
+/** @param {Model} model @param {ConnectionRecord} connection @param {number} endAt */
+function hadDelaySpike(model, { frames }, endAt) {
+  const probeTimes = new Map();
+  return frames.some(({ frame, at }) => {
+    const probeKey = `${frame.id} ${frame.question}`;
+    if (['ping', 'prompt'].includes(frame.type)) probeTimes.set(probeKey, at);
+    if (!['pong', 'displayed'].includes(frame.type) || at > endAt) return false;
+    // A probe may have waited in the socket during a stall that ended shortly before the read.
+    const readAt = probeTimes.get(probeKey);
+    return at - readAt + model.getCheckerLagMs(readAt - MAX_FIBER_REPLY_MS, readAt) > MAX_FIBER_REPLY_MS;
+  });
+}
+
+/** @type {Check[]} */
+export const FAIRNESS_CHECKS = [
+  {
+    name: 'P5 every_question_is_ruled',
+    subject: 'opened questions got a ruling, and no node exited or failed to recover',
+    run(model, expect) {
+      for (const { detail, at } of model.failures) expect(false, () => `${detail} at ${at} ms`);
+      for (const { ruling, name } of model.openedRounds) expect(ruling, () => `${name} has no ruling`);
+      return `${model.faults.length} faults`;
+    },
+  },
+  {
+    name: 'P5 failures_lose_no_answer',
+    subject: 'planned honest answers were ranked in questions that overlapped a kill, partition or disk loss',
+    run: (model, expect) => expectPlannedAnswers(model, expect, 'failure'),
+  },
+  {
+    name: 'P6 slow_links_lose_no_answer',
+    subject: 'planned honest answers were ranked in questions without a fault',
+    run: (model, expect) =>
+      `${expectPlannedAnswers(model, expect, 'none')}; in the whole run ${model.ruledRounds.filter(wasWonByLaterArrival).length} winners arrived after a slower player`,
+  },
+  {
+    name: 'P7 pauses_lose_no_answer',
+    subject: 'planned honest answers were ranked in questions that overlapped a pause',
+    run: (model, expect) => expectPlannedAnswers(model, expect, 'pause'),
+  },
+  {
+    name: 'P7 pauses_leave_estimates',
+    subject: `delay estimates of fiber players stayed below ${MAX_FIBER_ESTIMATE_MS} ms after a longer pause of their node`,
+    run(model, expect) {
+      let maxEstimateMs = 0;
+      for (const turn of model.turns.filter(({ plan }) => plan?.profile === 'fiber')) {
+        const estimateMs = turn.reads.map(({ body }) => body?.evidence?.predicted_delay_ms).find(Number.isFinite);
+        const outages = getFrames(turn, 'answer').flatMap(({ connection, at }) =>
+          model.outages.filter(
+            (outage) => outage.nodeId === connection.nodeId && overlapsInterval(outage, connection.at, at),
+          ),
+        );
+        const wasPaused = outages.some(({ startAt, at }) => at - startAt > MAX_FIBER_ESTIMATE_MS);
+        if (estimateMs === undefined || !wasPaused || outages.some(({ cause }) => cause !== 'pause')) continue;
+        if (getFrames(turn, 'answer').some(({ connection, at }) => hadDelaySpike(model, connection, at))) continue;
+        maxEstimateMs = Math.max(maxEstimateMs, estimateMs);
+        expect(estimateMs <= MAX_FIBER_ESTIMATE_MS, () => `${turn.name}: predicted_delay_ms ${estimateMs}`);
+      }
+      return `the largest was ${maxEstimateMs} ms`;
+    },
+  },
+];

@@ -1,0 +1,25 @@
+import { ANSWER_CHECKS } from './answers.js';
+import { CONNECTION_CHECKS } from './connections.js';
+import { FAIRNESS_CHECKS } from './fairness.js';
+import { HOST_CHECKS } from './hosts.js';
+import { Model } from './model.js';
+import { RULING_CHECKS } from './rulings.js';
+
+const CHECKS = [...RULING_CHECKS, ...ANSWER_CHECKS, ...FAIRNESS_CHECKS, ...HOST_CHECKS, ...CONNECTION_CHECKS];
+
+/** @param {import('../history.js').HistoryEvent[]} events @returns {import('../main.js').Result[]} */
+export function checkHistory(events) {
+  const model = new Model(events);
+  return CHECKS.map(({ name, subject, run }) => {
+    let passCount = 0;
+    /** @type {string[]} */
+    const violations = [];
+    const note = run(model, (condition, describeViolation) => {
+      if (condition) passCount++;
+      else violations.push(describeViolation());
+    });
+    const evidence = `${passCount} ${subject}${note ? ` (${note})` : ''}`;
+    const verdictWithoutViolation = passCount > 0 ? 'PASS' : 'UNTESTED';
+    return { name, verdict: violations.length > 0 ? 'FAIL' : verdictWithoutViolation, evidence, violations };
+  });
+}

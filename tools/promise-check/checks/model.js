@@ -1,0 +1,193 @@
+// Indexes a history by connection, question and player.
+
+/**
+ * @import {Json, HistoryEvent, ConnectEvent, FrameEvent, CloseEvent, HttpEvent, PlanEvent} from '../history.js'
+ * @typedef {ConnectEvent & {frames: FrameEvent[], close?: CloseEvent}} ConnectionRecord
+ * @typedef {{sessionId: string, startAt: number, at: number}} SessionStart From the first connect to the first welcome.
+ * @typedef {FrameEvent & {connection: ConnectionRecord}} FrameRecord
+ * @typedef {{name: string, round: Round, playerId: string, plan?: PlanEvent, frames: FrameRecord[], reads: HttpEvent[],
+ *   entry?: Json}} Turn One player's part in one question. `entry` is from the ranking.
+ * @typedef {{name: string, roomId: string, question: number, puts: HttpEvent[], reads: HttpEvent[], body?: Json,
+ *   ruling?: Json, requestedAt: number, openSeenAt: number, rulingSeenAt: number, turns: Map<string, Turn>}} Round
+ *   The question opened between `requestedAt` and `openSeenAt`. Times of events that never happened are infinite.
+ * @typedef {(condition: unknown, describeViolation: () => string) => void} Expect Counts one observation.
+ * @typedef {{name: string, subject: string, run(model: Model, expect: Expect): void | string}} Check
+ *   `subject` names the observations, and `run` may return further evidence.
+ */
+
+/** @param {Turn} turn @param {string[]} types */
+export function getFrames(turn, ...types) {
+  return turn.frames.filter(({ frame }) => types.includes(frame.type));
+}
+
+/** Returns the answers that carry a stamp from one of the player's prompts. @param {Turn} turn */
+export function getStampedAnswers(turn) {
+  const stamps = getFrames(turn, 'prompt').map(({ frame }) => frame.stamp);
+  return getFrames(turn, 'answer').filter(({ frame }) => stamps.includes(frame.stamp));
+}
+
+/** Returns the replies to the bound answer. @param {Turn} turn */
+export function getVerdicts(turn) {
+  const replies = getFrames(turn, 'receipt', 'refusal');
+  return replies.filter(({ frame }) => !['invalid_stamp', 'conflicting_retry'].includes(frame.reason));
+}
+
+/** @param {Turn} turn */
+export function isExcluded({ round, playerId }) {
+  return round.body.excluded_players?.includes(playerId) ?? false;
+}
+
+/** @param {{startAt: number, at: number}} interval @param {number} startAt @param {number} endAt */
+export function overlapsInterval(interval, startAt, endAt) {
+  return interval.startAt <= endAt && interval.at >= startAt;
+}
+
+export class Model {
+  /** @type {Map<number, ConnectionRecord>} */
+  connections = new Map();
+  /** @type {Map<string, Json>} */
+  roomSettings = new Map();
+  /** @type {Map<string, Round>} */
+  #rounds = new Map();
+  /** @type {Map<string, SessionStart[]>} */
+  #sessions = new Map();
+
+  /** @param {HistoryEvent[]} events */
+  constructor(events) {
+    this.requests = events.filter((event) => event.kind === 'http');
+    this.faults = events.filter((event) => event.kind === 'fault');
+    this.outages = events.filter((event) => event.kind === 'outage');
+    this.stalls = events.filter((event) => event.kind === 'stall');
+    this.failures = events.filter((event) => event.kind === 'failure');
+    this.auditAt = events.find((event) => event.kind === 'audit')?.at ?? Infinity;
+    this.feedPages = this.requests.filter(({ path, status }) => path.startsWith('/v1/feeds/') && status === 200);
+    for (const event of events) this.#addEvent(event);
+    for (const { at, body } of this.feedPages) {
+      for (const { room_id, question } of body.rulings) this.#markRulingSeen(this.getRound(room_id, question), at);
+    }
+    this.openedRounds = [...this.#rounds.values()].filter(({ body }) => body);
+    this.ruledRounds = this.openedRounds.filter(({ ruling }) => ruling);
+    for (const round of this.ruledRounds) {
+      for (const entry of round.ruling.ranking) this.#getTurn(round, entry.player_id).entry = entry;
+    }
+    this.turns = this.ruledRounds.flatMap((round) => [...round.turns.values()]);
+  }
+
+  /** @param {string} roomId @param {number} question */
+  getRound(roomId, question) {
+    const name = `${roomId} question ${question}`;
+    const times = { requestedAt: Infinity, openSeenAt: Infinity, rulingSeenAt: Infinity };
+    /** @type {Round} */
+    const round = this.#rounds.get(name) ?? { name, roomId, question, puts: [], reads: [], turns: new Map(), ...times };
+    this.#rounds.set(name, round);
+    return round;
+  }
+
+  /** Returns whether the player had a welcome before the host asked for the question. @param {Turn} turn */
+  isSeated({ round, playerId }) {
+    return this.getSessions(round.roomId, playerId).some(({ at }) => at < round.requestedAt);
+  }
+
+  /** Returns the player's sessions, oldest first. @param {string} roomId @param {string} playerId */
+  getSessions(roomId, playerId) {
+    const key = `${roomId} ${playerId}`;
+    const sessions = this.#sessions.get(key) ?? [];
+    this.#sessions.set(key, sessions);
+    return sessions;
+  }
+
+  /**
+   * Returns the sum of the checker's three longest stalls in an interval: its own share of an exchange's delay.
+   * @param {number} startAt @param {number} endAt
+   */
+  getCheckerLagMs(startAt, endAt) {
+    const durations = this.stalls
+      .filter((stall) => overlapsInterval(stall, startAt, endAt))
+      .map((stall) => stall.at - stall.startAt);
+    return durations
+      .sort((first, second) => second - first)
+      .slice(0, 3)
+      .reduce((sum, duration) => sum + duration, 0);
+  }
+
+  /** @param {string} nodeId @param {number} startAt @param {number} endAt */
+  hasOutage(nodeId, startAt, endAt) {
+    return this.outages.some((outage) => outage.nodeId === nodeId && overlapsInterval(outage, startAt, endAt));
+  }
+
+  /** @param {Round} round @param {string} playerId */
+  #getTurn(round, playerId) {
+    /** @type {Turn} */
+    const turn = round.turns.get(playerId) ?? {
+      name: `${round.name} player ${playerId}`,
+      round,
+      playerId,
+      frames: [],
+      reads: [],
+    };
+    round.turns.set(playerId, turn);
+    return turn;
+  }
+
+  /** @param {Round} round @param {number} at */
+  #markRulingSeen(round, at) {
+    round.rulingSeenAt = Math.min(round.rulingSeenAt, at);
+  }
+
+  /** @param {HistoryEvent} event */
+  #addEvent(event) {
+    if (event.kind === 'connect') {
+      this.connections.set(event.connectionId, { ...event, frames: [] });
+      const { roomId, playerId, sessionId, at } = event;
+      const sessions = this.getSessions(roomId, playerId);
+      if (sessions.at(-1)?.sessionId !== sessionId) sessions.push({ sessionId, startAt: at, at: Infinity });
+    } else if (event.kind === 'plan') {
+      this.#getTurn(this.getRound(event.roomId, event.question), event.playerId).plan = event;
+    } else if (event.kind === 'http') {
+      this.#addRequest(event);
+    } else if ('connectionId' in event) {
+      const connection = /** @type {ConnectionRecord} */ (this.connections.get(event.connectionId));
+      if (event.kind === 'close') connection.close ??= event;
+      else this.#addFrame(event, connection);
+    }
+  }
+
+  /** @param {FrameEvent} event @param {ConnectionRecord} connection */
+  #addFrame(event, connection) {
+    const { frame, at } = event;
+    const { roomId, playerId } = connection;
+    connection.frames.push(event);
+    if (frame.type === 'welcome') {
+      const session = this.getSessions(roomId, playerId).find(({ sessionId }) => sessionId === connection.sessionId);
+      if (session) session.at = Math.min(session.at, at);
+    }
+    if (frame.question === undefined) return;
+    const round = this.getRound(roomId, frame.question);
+    this.#getTurn(round, playerId).frames.push({ ...event, connection });
+    if (frame.type === 'prompt') round.openSeenAt = Math.min(round.openSeenAt, at);
+    if (frame.type === 'ruling') this.#markRulingSeen(round, at);
+  }
+
+  /** @param {HttpEvent} event */
+  #addRequest(event) {
+    const { path, status, request, body, at } = event;
+    if (path === '/v1/rooms' && status === 201) this.roomSettings.set(body.room_id, request);
+    const match = /^\/v1\/rooms\/([^/]+)\/questions\/(\d+)(?:\/answers\/(.+))?/.exec(path);
+    if (!match) return;
+    const round = this.getRound(match[1], Number(match[2]));
+    if (event.method === 'PUT') {
+      round.puts.push(event);
+      round.requestedAt = Math.min(round.requestedAt, event.startAt);
+      if (status !== 200 && status !== 201) return;
+      round.body ??= request;
+      round.openSeenAt = Math.min(round.openSeenAt, at);
+    } else if (match[3]) {
+      this.#getTurn(round, decodeURIComponent(match[3])).reads.push(event);
+    } else {
+      round.reads.push(event);
+      if (status !== 200) return;
+      this.#markRulingSeen(round, at);
+      if (!/offset=|limit=/.test(path)) round.ruling ??= body;
+    }
+  }
+}

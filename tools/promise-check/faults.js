@@ -1,0 +1,140 @@
+import { cp, mkdir, rename, rm } from 'node:fs/promises';
+import { PLAYERS } from './network.js';
+import { readClock, sleep } from './time.js';
+
+/**
+ * @typedef {import('./cluster.js').ClusterNode} ClusterNode
+ * @typedef {{cluster: import('./cluster.js').Cluster, network: import('./network.js').Network,
+ *   random: import('./random.js').Random}} FaultEnvironment
+ * @typedef {FaultEnvironment & {target: ClusterNode, others: ClusterNode[], durationMs: number}} Fault
+ */
+
+/** @param {Fault} fault @param {'pause' | 'client_partition'} cause @param {number} startAt */
+function recordOutage({ cluster, target }, cause, startAt) {
+  cluster.recorder.recordEvent({ kind: 'outage', startAt, at: readClock(), nodeId: target.node_id, cause });
+}
+
+/** @param {Fault} fault @param {() => Promise<unknown>} runWhilePaused */
+async function pauseNode(fault, runWhilePaused) {
+  const startAt = readClock();
+  process.kill(fault.target.pid, 'SIGSTOP');
+  await runWhilePaused();
+  process.kill(fault.target.pid, 'SIGCONT');
+  recordOutage(fault, 'pause', startAt);
+}
+
+/** Takes a crash-consistent copy of the target's disk. @param {Fault} fault */
+function copyDisk(fault) {
+  const { data_dir } = fault.target;
+  return pauseNode(fault, () => sleep(100).then(() => cp(data_dir, `${data_dir}.old`, { recursive: true })));
+}
+
+/** @param {ClusterNode} node @param {'old' | 'empty'} replacement */
+async function replaceDisk({ data_dir }, replacement) {
+  await rm(data_dir, { recursive: true });
+  await (replacement === 'old' ? rename(`${data_dir}.old`, data_dir) : mkdir(data_dir));
+}
+
+/** @param {Fault} fault @param {{signal?: NodeJS.Signals, disk?: 'old' | 'empty'}} options */
+async function restartNode({ cluster, target, durationMs }, { signal, disk } = {}) {
+  await cluster.stopNode(target, signal);
+  if (disk) await replaceDisk(target, disk);
+  await sleep(durationMs / 2);
+  cluster.startNode(target);
+}
+
+/** @param {Fault} fault @param {ClusterNode} node */
+function isolateNode({ cluster, network }, node) {
+  for (const other of cluster.manifest.nodes) network.blockBothWays(node.node_id, other.node_id);
+}
+
+/** Each action leaves all nodes running; the caller heals the network. @type {Record<string, (fault: Fault) => Promise<void>>} */
+export const FAULT_ACTIONS = {
+  kill: (fault) => restartNode(fault),
+  terminate: (fault) => restartNode(fault, { signal: 'SIGTERM' }),
+  empty_disk: (fault) => restartNode(fault, { disk: 'empty' }),
+  async old_disk(fault) {
+    await copyDisk(fault);
+    await sleep(3000);
+    await restartNode(fault, { disk: 'old' });
+  },
+  async kill_all({ cluster, target, others, durationMs }) {
+    await cluster.killAllNodes();
+    others.forEach((node) => cluster.startNode(node));
+    await sleep(durationMs / 2);
+    cluster.startNode(target);
+  },
+  pause: (fault) => pauseNode(fault, () => sleep(fault.durationMs)),
+  async short_pauses(fault) {
+    for (let index = 0; index < 6; index++) {
+      await pauseNode(fault, () => sleep(200));
+      await sleep(fault.random.drawInteger(50, 600));
+    }
+  },
+  async pause_all(fault) {
+    const { nodes } = fault.cluster.manifest;
+    await Promise.all(nodes.map((target) => pauseNode({ ...fault, target }, () => sleep(fault.durationMs))));
+  },
+  async peer_partition(fault) {
+    isolateNode(fault, fault.target);
+    await sleep(fault.durationMs);
+  },
+  async one_way_partition({ network, random, target, others, durationMs }) {
+    const isOutbound = random.drawBoolean(50);
+    for (const { node_id } of others) {
+      if (isOutbound) network.blockLink(target.node_id, node_id);
+      else network.blockLink(node_id, target.node_id);
+    }
+    await sleep(durationMs);
+  },
+  async pair_partition({ network, target, others, durationMs }) {
+    network.blockBothWays(target.node_id, others[0].node_id);
+    await sleep(durationMs);
+  },
+  async client_partition(fault) {
+    const startAt = readClock();
+    fault.network.blockBothWays(fault.target.node_id, PLAYERS);
+    await sleep(fault.durationMs);
+    recordOutage(fault, 'client_partition', startAt);
+  },
+  async full_partition(fault) {
+    isolateNode(fault, fault.target);
+    await FAULT_ACTIONS.client_partition(fault);
+  },
+  async connection_resets({ network, random }) {
+    for (let index = 0; index < 4; index++) {
+      network.resetPeerConnections();
+      await sleep(random.drawInteger(100, 1000));
+    }
+  },
+  // Recent rulings exist on `holder` and `target` only. Then `holder` is down and `target` has lost them.
+  async stale_majority(fault) {
+    const { cluster, network, random, target, others } = fault;
+    const [holder, lagging] = others;
+    const disk = random.drawBoolean(50) ? 'old' : 'empty';
+    if (disk === 'old') await copyDisk(fault);
+    isolateNode(fault, lagging);
+    await sleep(5000);
+    await Promise.all([cluster.stopNode(holder), cluster.stopNode(target)]);
+    await replaceDisk(target, disk);
+    network.resetPeerConnections();
+    network.healLinks();
+    cluster.startNode(target);
+    await sleep(7000);
+    cluster.startNode(holder);
+  },
+};
+
+/** Injects one fault and waits for recovery, so that at most one disk is ever behind. @param {FaultEnvironment} environment @param {string} action */
+export async function injectFault(environment, action) {
+  const { cluster, network, random } = environment;
+  const [target, ...others] = random.shuffleItems(cluster.manifest.nodes);
+  const durationMs = random.drawItem([900, 1800, 3000, 5000, 9000]);
+  const startAt = readClock();
+  console.error(`${(startAt / 1000).toFixed(1)} s: ${action}, target ${target.node_id}, duration ${durationMs} ms`);
+  await FAULT_ACTIONS[action]({ ...environment, target, others, durationMs });
+  network.healLinks();
+  await cluster.waitUntilReady();
+  cluster.recorder.recordEvent({ kind: 'fault', startAt, at: readClock(), action, nodeId: target.node_id });
+  await sleep(random.drawInteger(500, 4000));
+}

@@ -1,0 +1,65 @@
+import { join, resolve } from 'node:path';
+import { parseArgs } from 'node:util';
+import { FAULT_ACTIONS } from './faults.js';
+
+const ACTION_NAMES = Object.keys(FAULT_ACTIONS);
+
+export const USAGE = `Usage: tools/promise-check/run [OPTION]...
+  --seed N         selects the workload and the faults (default 1)
+  --nodes N        node count (default 3)
+  --players N      initial player count (default 600)
+  --faults N       fault count (default: one of each action)
+  --actions LIST   comma-separated subset of: ${ACTION_NAMES.join(', ')}
+  --only PHASE     probes or faults (default: both)
+  --base-port P    first of 4 loopback ports for each node (default 30000)
+  --output DIR     new directory for the history and logs (default: temporary, kept after a failure)
+  --history FILE   checks a recorded history.jsonl and starts nothing
+FAIRBUZZ_BIN overrides bin/fairbuzz.`;
+
+/** @param {string} name @param {string} text @param {number} min @param {number} max */
+function parseInteger(name, text, min, max) {
+  if (!/^\d+$/.test(text) || Number(text) < min || Number(text) > max) {
+    throw new Error(`--${name} must be an integer from ${min} to ${max}, but is "${text}"`);
+  }
+  return Number(text);
+}
+
+/** @param {string} name @param {string} value @param {string[]} allowedValues */
+function parseChoice(name, value, allowedValues) {
+  if (!allowedValues.includes(value)) throw new Error(`--${name} has the unknown value "${value}"`);
+  return value;
+}
+
+/** @param {string[]} args */
+export function parseOptions(args) {
+  const text = /** @type {const} */ ({ type: 'string' });
+  const { values } = parseArgs({
+    args,
+    options: {
+      seed: text,
+      nodes: text,
+      players: text,
+      faults: text,
+      actions: text,
+      only: text,
+      'base-port': text,
+      output: text,
+      history: text,
+      help: { type: 'boolean' },
+    },
+  });
+  const actions = values.actions?.split(',').map((name) => parseChoice('actions', name, ACTION_NAMES)) ?? ACTION_NAMES;
+  return {
+    seed: parseInteger('seed', values.seed ?? '1', 0, Number.MAX_SAFE_INTEGER),
+    nodeCount: parseInteger('nodes', values.nodes ?? '3', 3, 12),
+    playerCount: parseInteger('players', values.players ?? '600', 1, 10_000),
+    faultCount: parseInteger('faults', values.faults ?? `${actions.length}`, 1, 200),
+    basePort: parseInteger('base-port', values['base-port'] ?? '30000', 1024, 65_000),
+    actions,
+    onlyPhase: values.only && parseChoice('only', values.only, ['probes', 'faults']),
+    outputDirectory: values.output && resolve(values.output),
+    historyPath: values.history,
+    showsHelp: values.help,
+    executable: resolve(process.env.FAIRBUZZ_BIN ?? join(import.meta.dirname, '../../bin/fairbuzz')),
+  };
+}

@@ -1,0 +1,156 @@
+// Frame-by-frame control of a room, for probes.
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import WebSocket from 'ws';
+import { getQuestionPath } from '../host.js';
+import { waitUntil } from '../time.js';
+
+/** @import {Json} from '../history.js' */
+/** @import {Host} from '../host.js' */
+/** @typedef {Record<string, (host: Host) => Promise<void>>} Probes Each key states what its probe asserts. */
+
+const FRAME_TIMEOUT_MS = 15_000;
+/** Keeps a slow machine from ending a question before a probe does. */
+const LONG_ALLOWANCE = { min_allowance_ms: 30_000, max_link_delay_ms: 30_000 };
+
+/** A WebSocket that answers pings and does nothing else by itself. */
+export class ManualClient {
+  /** @type {Json[]} */
+  frames = [];
+  closeCode = 0;
+  answersPings = true;
+  /** @type {Set<Json>} */
+  #consumedFrames = new Set();
+
+  /** @param {string} url */
+  constructor(url) {
+    this.socket = new WebSocket(url);
+    this.socket.on('error', () => this.socket.terminate());
+    this.socket.on('close', (code) => (this.closeCode = code));
+    this.socket.on('message', (data) => {
+      const frame = JSON.parse(data.toString());
+      this.frames.push(Object.defineProperty(frame, 'text', { value: data.toString() }));
+      if (frame.type === 'ping' && this.answersPings) this.sendFrame({ type: 'pong', id: frame.id });
+    });
+  }
+
+  /** @param {object | string} frame A string is sent as it is. */
+  sendFrame(frame) {
+    this.socket.send(typeof frame === 'string' ? frame : JSON.stringify(frame));
+  }
+
+  /** Returns the oldest frame of one of `types` that no earlier call returned. @param {string[]} types */
+  async readFrame(...types) {
+    const findFrame = () => this.frames.find((frame) => types.includes(frame.type) && !this.#consumedFrames.has(frame));
+    await waitUntil(() => findFrame() ?? this.closeCode, `a frame of type ${types}`, FRAME_TIMEOUT_MS);
+    const frame = findFrame() ?? assert.fail(`close code ${this.closeCode} before a frame of type ${types}`);
+    this.#consumedFrames.add(frame);
+    return frame;
+  }
+
+  /** Returns `receipt`, `error` or the refusal's reason. @param {object | string} frame */
+  async requestReply(frame) {
+    this.sendFrame(frame);
+    const reply = await this.readFrame('receipt', 'refusal', 'error');
+    assert.ok(reply.type === 'receipt' || ((reply.code ?? reply.reason) && reply.detail), reply.text);
+    return reply.reason ?? reply.type;
+  }
+
+  waitForClose() {
+    return waitUntil(() => this.closeCode, 'the end of the connection', FRAME_TIMEOUT_MS);
+  }
+
+  /** @param {number} code */
+  closeSocket(code) {
+    this.socket.close(code);
+    return this.waitForClose();
+  }
+}
+
+/** @param {Json} prompt @param {unknown} reactionUs @param {object} [fields] */
+export function createAnswer({ question, stamp }, reactionUs, fields) {
+  return { type: 'answer', question, stamp, reaction_us: reactionUs, ...fields };
+}
+
+export class Game {
+  question = 0;
+
+  /** @param {Host} host @param {string} roomId */
+  constructor(host, roomId) {
+    this.host = host;
+    this.roomId = roomId;
+    this.roomPath = `/v1/rooms/${roomId}`;
+  }
+
+  /** @param {Host} host @param {object} settings */
+  static async create(host, settings = LONG_ALLOWANCE) {
+    return new Game(host, await host.createRoom(settings));
+  }
+
+  getQuestionPath(question = this.question) {
+    return getQuestionPath(this.roomId, question);
+  }
+
+  async connectClient(nodeIndex = 0) {
+    const { nodes } = this.host.manifest;
+    const client = new ManualClient(`${nodes[nodeIndex % nodes.length].http_url.replace('http', 'ws')}/v1/play`);
+    await once(client.socket, 'open');
+    return client;
+  }
+
+  /** @param {string} playerId */
+  async createJoin(playerId, sessionId = 'first-session') {
+    const [{ token }] = await this.host.createTokens(this.roomId, [playerId]);
+    return { type: 'join', token, session_id: sessionId };
+  }
+
+  /** @param {string} playerId @param {string} [sessionId] */
+  async joinPlayer(playerId, nodeIndex = 0, sessionId) {
+    const join = await this.createJoin(playerId, sessionId);
+    const client = await this.connectClient(nodeIndex);
+    client.sendFrame(join);
+    const welcome = await client.readFrame('welcome');
+    assert.deepEqual([welcome.room_id, welcome.player_id], [this.roomId, playerId]);
+    assert.ok(new Set(welcome.endpoints).size >= 3, welcome.text);
+    return client;
+  }
+
+  /** Joins each player on another node. @param {string[]} playerIds */
+  joinPlayers(...playerIds) {
+    return Promise.all(playerIds.map((playerId, index) => this.joinPlayer(playerId, index)));
+  }
+
+  /** @param {object} [fields] */
+  async openQuestion(fields) {
+    const body = { prompt: 'text', answer_window_ms: 120_000, min_reaction_ms: 0, ...fields };
+    const { status } = await this.host.sendRequest('PUT', this.getQuestionPath(++this.question), body);
+    assert.ok(status === 201 || status === 200, `PUT returned ${status}`);
+  }
+
+  readRuling() {
+    return this.host.pollResource(`${this.getQuestionPath()}/ruling?wait_ms=5000`, undefined, FRAME_TIMEOUT_MS);
+  }
+
+  /** @param {string} playerId */
+  readOutcome(playerId) {
+    return this.host.pollResource(
+      `${this.getQuestionPath()}/answers/${encodeURIComponent(playerId)}`,
+      undefined,
+      FRAME_TIMEOUT_MS,
+    );
+  }
+
+  /** @param {number} expected */
+  waitForPlayerCount(expected) {
+    const hasCount = async () => (await this.host.pollResource(this.roomPath)).player_count === expected;
+    return waitUntil(hasCount, `player_count ${expected}`, FRAME_TIMEOUT_MS, 50);
+  }
+}
+
+/** Opens a question that a second, silent player keeps open. @param {Host} host @param {object} [fields] */
+export async function startQuestion(host, fields) {
+  const game = await Game.create(host);
+  const [client, other] = await game.joinPlayers('a', 'b');
+  await game.openQuestion(fields);
+  return { game, client, other, prompt: await client.readFrame('prompt') };
+}

@@ -1,0 +1,31 @@
+import { Host } from '../host.js';
+import { FRAME_PROBES } from './frames.js';
+import { HOST_API_PROBES } from './host-api.js';
+import { LAUNCHER_PROBES } from './launcher.js';
+import { SESSION_PROBES } from './sessions.js';
+
+/** @param {string} evidence @param {() => Promise<void>} probe @returns {Promise<import('../main.js').Result>} */
+async function runProbe(evidence, probe) {
+  try {
+    await probe();
+    return { name: 'probe', verdict: 'PASS', evidence, violations: [] };
+  } catch (error) {
+    const { message, stack } = /** @type {Error} */ (error);
+    const location = stack?.match(/probes\/(?!game)[\w-]+\.js:\d+/) ?? 'probe';
+    return { name: 'probe', verdict: 'FAIL', evidence, violations: [`${location}: ${message.replace(/\s+/g, ' ')}`] };
+  }
+}
+
+/** Runs concurrently the probes that need only a room of their own. @param {Host} host */
+export function runProtocolProbes(host) {
+  const probes = Object.entries({ ...HOST_API_PROBES, ...FRAME_PROBES, ...SESSION_PROBES });
+  return Promise.all(probes.map(([evidence, probe]) => runProbe(evidence, () => probe(host))));
+}
+
+/** Leaves all nodes stopped. @param {import('../cluster.js').Cluster} cluster */
+export async function runProbes(cluster) {
+  const results = await runProtocolProbes(new Host(cluster.manifest));
+  for (const [evidence, probe] of Object.entries(LAUNCHER_PROBES))
+    results.push(await runProbe(evidence, () => probe(cluster)));
+  return results;
+}

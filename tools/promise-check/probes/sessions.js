@@ -1,0 +1,110 @@
+import assert from 'node:assert/strict';
+import { sleep, waitUntil } from '../time.js';
+import { createAnswer, Game, startQuestion } from './game.js';
+
+/** @type {import('./game.js').Probes} */
+export const SESSION_PROBES = {
+  async 'a welcome is followed by a ping, the latest ruling, the open prompt and the receipt'(host) {
+    const { game, client, other } = await startQuestion(host);
+    for (const player of [client, other]) player.sendFrame({ type: 'pass', question: 1 });
+    await game.readRuling();
+    await game.openQuestion();
+    await client.requestReply(createAnswer(await client.readFrame('prompt'), 5));
+    const second = await game.joinPlayer('a', 2);
+    await second.readFrame('receipt');
+    assert.deepEqual(
+      second.frames.slice(0, 5).map(({ type }) => type),
+      ['welcome', 'ping', 'ruling', 'prompt', 'receipt'],
+    );
+    assert.equal((await second.readFrame('prompt')).elapsed_us, undefined);
+  },
+
+  async 'a returning player gets the latest ruling that they were eligible for'(host) {
+    const game = await Game.create(host);
+    const client = await game.joinPlayer('a');
+    await game.openQuestion();
+    await client.requestReply(createAnswer(await client.readFrame('prompt'), 5));
+    await client.closeSocket(1000);
+    await game.waitForPlayerCount(0);
+    await game.openQuestion();
+    await game.readRuling();
+    const { question, you } = await (await game.joinPlayer('a', 1, 'second-session')).readFrame('ruling');
+    assert.deepEqual([question, you.rank], [1, 1]);
+  },
+
+  async 'a new session replaces the old one with 4003, gets elapsed_us and inherits a pass'(host) {
+    const { game, client, other, prompt } = await startQuestion(host);
+    await sleep(1000);
+    const reloaded = await game.joinPlayer('a', 2, 'second-session');
+    assert.equal(await client.waitForClose(), 4003);
+    const { elapsed_us } = await reloaded.readFrame('prompt');
+    assert.ok(elapsed_us >= 1_000_000, `elapsed_us is ${elapsed_us} after 1 s`);
+    other.sendFrame({ type: 'pass', question: 1 });
+    await sleep(1000);
+    assert.equal(
+      await (await game.joinPlayer('b', 0, 'second-session')).requestReply(createAnswer(prompt, 5)),
+      'already_passed',
+    );
+    assert.equal(await reloaded.requestReply(createAnswer(prompt, elapsed_us + 1_000_000)), 'receipt');
+  },
+
+  async 'a session keeps 3 connections, and a fourth ends the oldest without 4003'(host) {
+    const game = await Game.create(host);
+    const clients = await game.joinPlayers('a', 'a', 'a');
+    await game.openQuestion();
+    await Promise.all(clients.map((client) => client.readFrame('prompt')));
+    clients.push(await game.joinPlayer('a'));
+    await waitUntil(() => clients.some(({ closeCode }) => closeCode), 'the end of one connection', 10_000);
+    assert.match(`${clients.map(({ closeCode }) => closeCode)}`, /^400[24],0,0,0$/);
+  },
+
+  async 'only close code 1000 on the last connection gives up the seat'(host) {
+    const game = await Game.create(host);
+    const [leaving, hedged, remaining, dropped] = await game.joinPlayers('a', 'b', 'b', 'c');
+    await Promise.all([hedged.closeSocket(1000), dropped.closeSocket(1001)]);
+    await sleep(300);
+    await leaving.closeSocket(1000);
+    await game.waitForPlayerCount(2);
+    await game.openQuestion();
+    const answer = createAnswer(await remaining.readFrame('prompt'), 5);
+    const clients = [...(await game.joinPlayers('a', 'c')), remaining];
+    for (const [index, expected] of ['not_eligible', 'receipt', 'receipt'].entries()) {
+      assert.equal(await clients[index].requestReply(answer), expected);
+    }
+  },
+
+  async 'an answer may directly follow a join on another node, or directly precede a close'(host) {
+    const { game, client, other, prompt } = await startQuestion(host);
+    const join = await game.createJoin('a');
+    client.socket.terminate();
+    await sleep(600);
+    const second = await game.connectClient(2);
+    second.sendFrame(join);
+    assert.equal(await second.requestReply(createAnswer(prompt, 500_000)), 'receipt');
+    other.sendFrame(createAnswer(await other.readFrame('prompt'), 400_000));
+    await other.closeSocket(1000);
+    assert.equal((await game.readRuling()).winner, 'b');
+  },
+
+  async 'a reconnect or a reload does not reset the lower bound'(host) {
+    const game = await Game.create(host, { min_allowance_ms: 1500, max_link_delay_ms: 1500 });
+    await game.joinPlayers('a', 'b', 'c');
+    await game.openQuestion();
+    await sleep(4000);
+    for (const client of [await game.joinPlayer('a', 1), await game.joinPlayer('b', 2, 'second-session')]) {
+      assert.equal(await client.requestReply(createAnswer(await client.readFrame('prompt'), 5)), 'excessive_delay');
+    }
+  },
+
+  async 'a player who answers no ping is not awaited, but stays eligible'(host) {
+    const game = await Game.create(host, { min_allowance_ms: 1500, max_link_delay_ms: 1500 });
+    const [silent, other] = await game.joinPlayers('a', 'b');
+    silent.answersPings = false;
+    await game.openQuestion();
+    other.sendFrame({ type: 'pass', question: 1 });
+    await game.readRuling();
+    await silent.readFrame('prompt');
+    await game.openQuestion();
+    assert.equal(await silent.requestReply(createAnswer(await silent.readFrame('prompt'), 5)), 'receipt');
+  },
+};

@@ -1,0 +1,114 @@
+import { getQuestionPath } from './host.js';
+import { Room } from './room.js';
+import { readClock, sleep, waitUntil } from './time.js';
+
+const ROOM_SIZES = [2, 3, 1, 5, 9, 2, 17, 4, 41, 3, 150, 7, 3, 5, 2, 330];
+
+/** Rooms that play questions back to back, feed consumers, and readers that ask arbitrary nodes. */
+export class Workload {
+  /** @type {Room[]} */
+  rooms = [];
+  /** @type {Promise<void>[]} */
+  #loops = [];
+  #running = true;
+
+  /**
+   * @param {import('./player.js').Environment} environment @param {import('./random.js').Random} random
+   * @param {number} playerCount
+   */
+  constructor(environment, random, playerCount) {
+    this.environment = environment;
+    this.host = environment.host;
+    this.random = random;
+    this.playerCount = playerCount;
+  }
+
+  async start() {
+    for (let remainingCount = this.playerCount; remainingCount > 0;) {
+      const size = Math.min(remainingCount, ROOM_SIZES[this.rooms.length % ROOM_SIZES.length]);
+      const room = new Room(this.environment, this.random.deriveStream(this.rooms.length));
+      await room.addPlayers(size);
+      this.rooms.push(room);
+      this.#startLoop(() => room.playQuestion());
+      remainingCount -= size;
+    }
+    for (const partition of (await this.host.pollResource('/v1/feeds')).partitions) {
+      const readPage = this.#createFeedReader(partition, 'limit=3&wait_ms=2000');
+      this.#startLoop(readPage);
+    }
+    const readerRandom = this.random.deriveStream('reader');
+    this.#startLoop(() => this.#readRandomResource(readerRandom));
+  }
+
+  /** Seats 3% more players at once in a running room. */
+  startJoinSpike() {
+    const spikeSize = Math.min(1000, Math.floor(this.playerCount * 0.03));
+    if (spikeSize > 0) return this.random.drawItem(this.rooms).addPlayers(spikeSize);
+  }
+
+  /** Lets every open question end and every answer get its reply. */
+  async stop() {
+    this.#running = false;
+    await Promise.all(this.#loops);
+    const players = this.rooms.flatMap((room) => room.players);
+    await sleep(4000);
+    const isSettled = () => players.every((player) => player.pendingFrames.every(({ type }) => type !== 'answer'));
+    await waitUntil(isSettled, 'a reply to every answer', 15_000).catch((error) => this.#recordFailure(error));
+    players.forEach((player) => player.stop());
+  }
+
+  /** Reads every ruling from the store of each of its replicas, and every feed from its start. */
+  async auditStoredData() {
+    const auditRoom = async (/** @type {Room} */ room) => {
+      const { replicas } = await this.host.pollResource(`/v1/rooms/${room.id}`);
+      for (const node of this.host.manifest.nodes.filter(({ node_id }) => replicas.includes(node_id))) {
+        for (let question = 1; question <= room.question; question++) {
+          await this.host.pollResource(`${getQuestionPath(room.id, question)}/ruling?replica=local`, node, 20_000);
+        }
+      }
+    };
+    await Promise.all(this.rooms.map((room) => auditRoom(room).catch((error) => this.#recordFailure(error))));
+    for (const partition of (await this.host.pollResource('/v1/feeds')).partitions) {
+      const readPage = this.#createFeedReader(partition, 'limit=100');
+      while ((await readPage()).length > 0);
+    }
+  }
+
+  /** @param {string} partition @param {string} query */
+  #createFeedReader(partition, query) {
+    let cursorQuery = '';
+    return async () => {
+      const page = await this.host.pollResource(`/v1/feeds/${partition}?${query}${cursorQuery}`);
+      cursorQuery = `&after=${encodeURIComponent(page.cursor)}`;
+      return page.rulings;
+    };
+  }
+
+  /** @param {import('./random.js').Random} random */
+  async #readRandomResource(random) {
+    const room = random.drawItem(this.rooms);
+    const path = getQuestionPath(room.id, Math.max(1, room.question + random.drawInteger(-2, 1)));
+    const answerRoute = `answers/${encodeURIComponent(random.drawItem(room.players).grant.player_id)}`;
+    const route = random.drawItem([
+      'ruling',
+      'ruling?replica=local',
+      'ruling?offset=1&limit=4&wait_ms=900',
+      answerRoute,
+    ]);
+    void this.host.sendOnce('GET', random.drawBoolean(15) ? `/v1/rooms/${room.id}` : `${path}/${route}`);
+    await sleep(25);
+  }
+
+  /** @param {() => Promise<unknown>} runIteration */
+  #startLoop(runIteration) {
+    const runLoop = async () => {
+      while (this.#running) await runIteration();
+    };
+    this.#loops.push(runLoop().catch((error) => this.#recordFailure(error)));
+  }
+
+  /** @param {Error} error */
+  #recordFailure(error) {
+    this.environment.recorder.recordEvent({ kind: 'failure', at: readClock(), detail: error.message });
+  }
+}
