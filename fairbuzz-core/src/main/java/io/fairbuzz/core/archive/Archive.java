@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,19 @@ public final class Archive {
 
     public @Nullable RoomHeader findRoom(String roomId) {
         return findValue(ArchiveKeys.createRoomKey(roomId), RoomHeader::read);
+    }
+
+    /** Records the last question of a seat that is given up. */
+    public void putDeparture(String roomId, String playerId, int lastQuestion) {
+        store.put(
+                ArchiveKeys.createDepartureKey(roomId, playerId),
+                new BinaryWriter().writeNumber(lastQuestion).toByteArray());
+    }
+
+    /** Returns the last question of the player's earlier seats, or 0. */
+    public int findDeparture(String roomId, String playerId) {
+        return Objects.requireNonNullElse(
+                findValue(ArchiveKeys.createDepartureKey(roomId, playerId), BinaryReader::readInt), 0);
     }
 
     public void putRuling(RulingHeader header, List<PlayerResult> results, long feedPosition) {

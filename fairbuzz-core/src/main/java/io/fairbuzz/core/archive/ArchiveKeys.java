@@ -11,12 +11,21 @@ final class ArchiveKeys {
     private static final byte LATE_ANSWER = 4;
     private static final byte RESULTS = 5;
     private static final byte INDEX = 6;
-    private static final byte LIVE_STATE = 7;
+    private static final byte DEPARTURE = 7;
+    private static final byte LIVE_STATE = 127;
 
     private ArchiveKeys() {}
 
     static byte[] createRoomKey(String roomId) {
         return new BinaryWriter().writeByte(ROOM).writeString(roomId).toByteArray();
+    }
+
+    static byte[] createDepartureKey(String roomId, String playerId) {
+        return new BinaryWriter()
+                .writeByte(DEPARTURE)
+                .writeString(roomId)
+                .writeString(playerId)
+                .toByteArray();
     }
 
     static byte[] createFeedKey(long position) {

@@ -9,9 +9,11 @@ import java.util.stream.Stream;
 /**
  * A player's durable membership of a room.
  *
+ * @param firstQuestion the first question that opens after the seat was taken
  * @param replacedSessions the most recent earlier sessions, which may not take the seat back
  */
-public record Seat(String playerId, long sessionHash, List<Long> replacedSessions, boolean away, boolean hedged)
+public record Seat(
+        String playerId, int firstQuestion, long sessionHash, List<Long> replacedSessions, boolean away, boolean hedged)
         implements Encodable {
     private static final int MAX_REPLACED_SESSIONS = 8;
 
@@ -22,16 +24,17 @@ public record Seat(String playerId, long sessionHash, List<Long> replacedSession
         List<Long> replaced = Stream.concat(Stream.of(sessionHash), replacedSessions.stream())
                 .limit(MAX_REPLACED_SESSIONS)
                 .toList();
-        return new Seat(playerId, newSessionHash, replaced, away, hedged);
+        return new Seat(playerId, firstQuestion, newSessionHash, replaced, away, hedged);
     }
 
     Seat withPresence(boolean newAway, boolean newHedged) {
-        return new Seat(playerId, sessionHash, replacedSessions, newAway, newHedged);
+        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, newAway, newHedged);
     }
 
     static Seat read(BinaryReader reader) {
         return new Seat(
                 reader.readString(),
+                reader.readInt(),
                 reader.readLong(),
                 reader.readList(BinaryReader::readLong),
                 reader.readBoolean(),
@@ -40,7 +43,10 @@ public record Seat(String playerId, long sessionHash, List<Long> replacedSession
 
     @Override
     public void write(BinaryWriter writer) {
-        writer.writeString(playerId).writeNumber(sessionHash).writeNumber(replacedSessions.size());
+        writer.writeString(playerId)
+                .writeNumber(firstQuestion)
+                .writeNumber(sessionHash)
+                .writeNumber(replacedSessions.size());
         replacedSessions.forEach(writer::writeNumber);
         writer.writeBoolean(away).writeBoolean(hedged);
     }

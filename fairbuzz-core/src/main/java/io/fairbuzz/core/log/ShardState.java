@@ -62,7 +62,7 @@ public final class ShardState {
                                         mark.playerId(), (_, seat) -> seat.withPresence(mark.away(), mark.hedged()))
                                 != null);
             case LogRecord.UnseatPlayer unseat ->
-                updateRoom(unseat.roomId(), room -> room.seats.remove(unseat.playerId()) != null);
+                updateRoom(unseat.roomId(), room -> unseatPlayer(room, unseat.playerId()));
             case LogRecord.OpenQuestion open -> updateRoom(open.roomId(), room -> openQuestion(room, open));
             case LogRecord.BindAnswer answer -> bindAnswer(answer);
             case LogRecord.BindPass pass -> {
@@ -90,6 +90,16 @@ public final class ShardState {
     public @Nullable Question findOpenQuestion(String roomId, int number) {
         Room room = liveRooms.get(roomId);
         return room == null ? null : room.findOpenQuestion(number);
+    }
+
+    /** Returns the ruling of the last closed question that can have opened while the player had a seat. */
+    public @Nullable RulingHeader findLastRuling(Room room, String playerId) {
+        Seat seat = room.findSeat(playerId);
+        int question = room.getLastRuled();
+        if (question > 0 && (seat == null || seat.firstQuestion() > question)) {
+            question = Math.min(question, archive.findDeparture(room.getId(), playerId));
+        }
+        return question == 0 ? null : archive.findRuling(room.getId(), question);
     }
 
     public Collection<Room> getLiveRooms() {
@@ -146,9 +156,17 @@ public final class ShardState {
         room.seats.compute(
                 record.playerId(),
                 (playerId, seat) -> seat == null
-                        ? new Seat(playerId, record.sessionHash(), List.of(), false, false)
+                        ? new Seat(playerId, room.getLastQuestion() + 1, record.sessionHash(), List.of(), false, false)
                         : seat.withSession(record.sessionHash()));
         return true;
+    }
+
+    private boolean unseatPlayer(Room room, String playerId) {
+        Seat seat = room.seats.remove(playerId);
+        if (seat != null && seat.firstQuestion() <= room.getLastQuestion()) {
+            archive.putDeparture(room.getId(), playerId, room.getLastQuestion());
+        }
+        return seat != null;
     }
 
     private static boolean openQuestion(Room room, LogRecord.OpenQuestion open) {

@@ -70,7 +70,7 @@ final class PrimaryRoom {
     void joinPlayer(GatewayLink link, GatewayMessage.Join join, @Nullable Seat committedSeat) {
         Player player = players.get(join.playerId());
         if (player == null) {
-            player = addPlayer(new Seat(join.playerId(), join.sessionHash(), List.of(), false, false));
+            player = addPlayer(new Seat(join.playerId(), 0, join.sessionHash(), List.of(), false, false));
             player.replaceSession(join.sessionHash());
         } else if (player.getSessionHash() != join.sessionHash()) {
             if (join.welcomed()
@@ -158,9 +158,10 @@ final class PrimaryRoom {
         attachment.link.sendMessage(new PrimaryMessage.Welcome(attachment.handle, settings));
 
         Archive archive = context.state.getArchive();
-        int lastRuled = requireNonNull(context.state.findRoom(id)).getLastRuled();
-        RulingHeader header = lastRuled > knownRuling ? archive.findRuling(id, lastRuled) : null;
-        PlayerResult result = header == null ? null : archive.findResult(header, player.id);
+        RulingHeader header = context.state.findLastRuling(requireNonNull(context.state.findRoom(id)), player.id);
+        PlayerResult result = (header == null || header.summary().question() <= knownRuling)
+                ? null
+                : archive.findResult(header, player.id);
         if (header != null && result != null) {
             SharedRuling ruling =
                     new SharedRuling(header.summary(), archive.readRanking(header, 0, RulingSummary.TOP_COUNT));

@@ -46,6 +46,18 @@ class SessionTest {
     }
 
     @Test
+    void returningPlayerGetsTheLastRulingOfTheirEarlierSeat() {
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(200);
+        original.sendAnswer(200);
+        original.session.onClosed(true);
+        shard.advanceMillis(100);
+        shard.openQuestion(2, 600);
+        assertThat(shard.joinPlayer(shard.gatewayB, "player").frames)
+                .containsExactly("welcome", "ruling 1 winner=player RANKED");
+    }
+
+    @Test
     void leavingPlayerIsNotAwaited() {
         shard.openQuestion(1, 60_000);
         original.session.onClosed(true);
