@@ -184,7 +184,10 @@ public final class RecoveryRule {
         return memberSets;
     }
 
-    /** Requires 2 reports from other nodes for 3 members, and 3 for 5, whether or not this replica is one of them. */
+    /**
+     * Requires 2 reports from other nodes for 3 members, and 3 for 5, whether or not this replica is one of them. Any
+     * member that is recovering may have lost data, up to a minority, so two of those among 5 need every report.
+     */
     private void requireQuorumIntersection(
             List<String> memberSet, Map<String, ReplicaReport> reports, boolean earlierVotesExpired) {
         addOtherNodes(nodesToAsk, memberSet);
@@ -193,7 +196,13 @@ public final class RecoveryRule {
                 .toList();
         boolean isMember = memberSet.contains(localNodeId);
         int quorumSize = memberSet.size() / 2 + 1;
-        boolean intersectsEveryQuorum = silentNodes.size() + (isMember ? 1 : 0) < quorumSize;
+        long recoveringCount = reports.values().stream()
+                .filter(report -> memberSet.contains(report.nodeId()))
+                .filter(report -> report.nodeId().equals(localNodeId) || report.stage() != Stage.RECOVERED)
+                .count();
+        int minoritySize = Math.max(1, memberSet.size() - quorumSize);
+        long untrustedCount = isMember ? Math.min(recoveringCount, minoritySize) : 0;
+        boolean intersectsEveryQuorum = silentNodes.size() + untrustedCount < quorumSize;
         // A silent member may still be a candidate that holds a vote of this replica's previous process.
         if (!intersectsEveryQuorum || (isMember && !earlierVotesExpired)) {
             silentNodes.stream().filter(nodeId -> !lostNodes.contains(nodeId)).forEach(missingNodes::add);

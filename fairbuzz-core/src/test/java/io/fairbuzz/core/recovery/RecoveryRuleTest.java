@@ -29,7 +29,7 @@ class RecoveryRuleTest {
                 List.of(),
                 parseNodes(initialMembers),
                 leader,
-                Stage.COLLECTING);
+                lastIndex == 0 ? Stage.COLLECTING : Stage.RECOVERED);
     }
 
     private static List<ReplicaReport> createReports(String nodeIds, long lastIndex, String members) {
@@ -62,6 +62,17 @@ class RecoveryRuleTest {
                 .isEqualTo(expected);
         assertThat(rule.canSupportCandidate(new LogPosition(9, 9))).isEqualTo(expected);
         assertThat(rule.getMissingNodes().isEmpty()).isEqualTo(expected);
+    }
+
+    @Test
+    void secondRecoveringMemberOfFiveDoesNotReplaceASilentOne() {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes("abcde"));
+        // An entry that a, b and e committed may now be on e alone.
+        rule.evaluateRound(
+                createReport("a", 0, "abcde"),
+                List.of(createReport("b", 0, "abcde"), createReport("c", 4, "abcde"), createReport("d", 4, "abcde")),
+                true);
+        assertThat(rule.getMissingNodes()).containsExactly("e");
     }
 
     @Test
