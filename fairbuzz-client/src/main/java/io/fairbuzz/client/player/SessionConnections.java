@@ -18,7 +18,7 @@ final class SessionConnections {
     private static final long BASE_BACKOFF_MICROS = 25_000;
     private static final long MAX_HEDGE_BACKOFF_MICROS = 4_000_000;
 
-    /** Covers the three round trips of a join on a 900 ms link. Multiplied by the number of connections. */
+    /** Covers the three round trips of a join on a 900 ms link. Multiplied by the number of pending joins. */
     private static final long JOIN_TIMEOUT_MICROS = 3_000_000;
 
     private final PlayerSession session;
@@ -32,6 +32,7 @@ final class SessionConnections {
 
     private List<String> endpoints;
     private int nextEndpointIndex;
+    private @Nullable String lastFailedEndpoint;
     private int failureCount;
     private int failedHedgeCount;
     private long lastFailureMicros;
@@ -83,7 +84,9 @@ final class SessionConnections {
         }
         Entry entry = new Entry(selectEndpoint());
         entries.add(entry);
-        entry.overdueMicros = scheduler.getTimeMicros() + JOIN_TIMEOUT_MICROS * entries.size();
+        entry.overdueMicros = scheduler.getTimeMicros()
+                + JOIN_TIMEOUT_MICROS
+                        * entries.stream().filter(pending -> !pending.welcomed).count();
         entry.connection = connector.openConnection(entry.endpoint, entry);
         armTimer();
     }
@@ -109,12 +112,18 @@ final class SessionConnections {
         stopped = true;
     }
 
-    /** Returns the next endpoint that has no connection, or the next one if all have. */
+    /**
+     * Returns the next endpoint that has no connection and has not just failed, or else the next one. An endpoint with
+     * a silent connection may work again: a machine that has lost power never closes its old connections.
+     */
     private String selectEndpoint() {
         for (int attempt = 0; ; attempt++) {
             String endpoint = endpoints.get(nextEndpointIndex % endpoints.size());
             nextEndpointIndex = (nextEndpointIndex + 1) % endpoints.size();
-            if (attempt == endpoints.size() || entries.stream().noneMatch(entry -> entry.endpoint.equals(endpoint))) {
+            if (attempt == endpoints.size()
+                    || (!endpoint.equals(lastFailedEndpoint)
+                            && entries.stream().noneMatch(entry -> entry.endpoint.equals(endpoint)))) {
+                lastFailedEndpoint = null;
                 return endpoint;
             }
         }
@@ -171,6 +180,7 @@ final class SessionConnections {
             lastFailureMicros = nowMicros;
         }
         reconnectMicros = nowMicros + random.nextLong(limitMicros / 2, limitMicros + 1);
+        lastFailedEndpoint = entry.endpoint;
         connectIfDue();
     }
 

@@ -112,6 +112,20 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     }
 
     @Test
+    void triesTheThirdEndpointWithinTheReconnectGrace() {
+        advanceMillis(6000);
+        assertThat(listOpenEndpoints()).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void retriesEndpointsWithSilentConnectionsWhenTheOnlyOtherOneFails() {
+        advanceMillis(6000);
+        connections.getLast().listener.onClose(CloseCodes.TRY_NEXT_ENDPOINT);
+        advanceMillis(1);
+        assertThat(connections).extracting(connection -> connection.endpoint).containsExactly("a", "b", "c", "a");
+    }
+
+    @Test
     void keepsTryingWithAtMostThreeConnections() {
         for (int second = 0; second < 60; second++) {
             advanceMillis(1000);
