@@ -75,6 +75,11 @@ final class ConnectionProber {
         return unansweredSince == NEVER ? 0 : drainedAt - unansweredSince;
     }
 
+    /** Returns whether a ping has been unanswered for a quarter longer than the recent peak round trip. */
+    boolean isPongOverdue(long drainedAt) {
+        return getSilenceMicros(drainedAt) > estimator.getPeakMicros(drainedAt) * 5 / 4;
+    }
+
     /** Returns whether no ping is unanswered and no frame has arrived after {@code since}. */
     boolean isIdle(long since) {
         return unansweredSince == NEVER && lastFrameAt <= since;

@@ -27,7 +27,8 @@ public final class IsolationDetector {
         ISOLATED
     }
 
-    record Census(int silentCount, int activeCount, int responsiveCount) {}
+    /** {@code overdueCount} counts the silent connections whose earlier round trips do not explain the silence. */
+    record Census(int silentCount, int overdueCount, int activeCount, int responsiveCount) {}
 
     private final Map<Long, Census> censusByGateway = new HashMap<>();
     private final Set<Long> gatewaysAskedToProbe = new HashSet<>();
@@ -35,6 +36,7 @@ public final class IsolationDetector {
     private long lastFrameAt = Long.MIN_VALUE;
     private boolean suspected;
 
+    /** Counts the connections that are not away. */
     synchronized void countConnections(int change) {
         connectionCount += change;
     }
@@ -60,10 +62,12 @@ public final class IsolationDetector {
     synchronized Verdict reportCensus(long gatewayId, Census census) {
         censusByGateway.put(gatewayId, census);
         int silentCount = 0;
+        int overdueCount = 0;
         int activeCount = 0;
         int responsiveCount = 0;
         for (Census part : censusByGateway.values()) {
             silentCount += part.silentCount();
+            overdueCount += part.overdueCount();
             activeCount += part.activeCount();
             responsiveCount += part.responsiveCount();
         }
@@ -71,6 +75,9 @@ public final class IsolationDetector {
         if (!suspected) {
             return gatewaysAskedToProbe.remove(gatewayId) ? Verdict.SUSPECTED : Verdict.CONNECTED;
         }
-        return silentCount < MIN_SILENT_RATIO * responsiveCount ? Verdict.SUSPECTED : Verdict.ISOLATED;
+        // Slow links whose pings are in phase, as after a mass rejoin, are all silent once in each ping interval.
+        return overdueCount == 0 || silentCount < MIN_SILENT_RATIO * responsiveCount
+                ? Verdict.SUSPECTED
+                : Verdict.ISOLATED;
     }
 }

@@ -107,17 +107,32 @@ final class LivenessMonitor {
 
     private IsolationDetector.Census countConnections(long drainedAt) {
         int silentCount = 0;
+        int overdueCount = 0;
         int activeCount = 0;
         int responsiveCount = 0;
         for (PlayerSession session : sessions) {
             if (session.isOpen() && !session.isAway()) {
                 long idleMicros = drainedAt - session.prober.getLastFrameAt();
-                silentCount += session.prober.getSilenceMicros(drainedAt) >= IsolationDetector.SILENCE_MICROS ? 1 : 0;
+                if (session.prober.getSilenceMicros(drainedAt) >= IsolationDetector.SILENCE_MICROS) {
+                    silentCount++;
+                    overdueCount += session.prober.isPongOverdue(drainedAt) ? 1 : 0;
+                }
                 activeCount += idleMicros < IsolationDetector.SILENCE_MICROS ? 1 : 0;
                 responsiveCount += idleMicros < IsolationDetector.RESPONSIVE_MICROS ? 1 : 0;
             }
         }
-        return new IsolationDetector.Census(silentCount, activeCount, responsiveCount);
+        return new IsolationDetector.Census(silentCount, overdueCount, activeCount, responsiveCount);
+    }
+
+    /** A silence that may be the node's own outage gets the whole reconnect grace. */
+    private boolean isAwayTimeoutExpired(PlayerSession session, long drainedAt) {
+        RoomSettings settings = session.room.getSettings();
+        long silenceMicros = session.prober.getSilenceMicros(drainedAt);
+        long overdueMicros = silenceMicros - settings.maxLinkDelayMicros();
+        return silenceMicros > LinkTimeouts.getReconnectGraceMicros(settings)
+                || (overdueMicros > 0
+                        && !session.prober.isSilenceExcused()
+                        && context.isolation.confirmReachable(drainedAt - overdueMicros));
     }
 
     private void checkConnections(long now, long drainedAt) {
@@ -126,17 +141,14 @@ final class LivenessMonitor {
             if (!session.isOpen() || !session.isWelcomed()) {
                 continue;
             }
-            RoomSettings settings = session.room.getSettings();
+
             long silenceMicros = session.prober.getSilenceMicros(drainedAt);
             if (isIsolated() && !session.isAway()) {
                 session.excuseIsolation(now);
             }
             if (silenceMicros > IDLE_TIMEOUT_MICROS) {
                 session.disconnect(DisconnectReason.IDLE_TIMEOUT);
-            } else if (silenceMicros
-                    > (session.prober.isSilenceExcused()
-                            ? LinkTimeouts.getReconnectGraceMicros(settings)
-                            : settings.maxLinkDelayMicros())) {
+            } else if (!session.isAway() && isAwayTimeoutExpired(session, drainedAt)) {
                 session.setAway(true);
             } else if (session.isReplyOverdue(now)) {
                 session.sendPing();

@@ -155,6 +155,7 @@ public final class PlayerSession {
     void setAway(boolean away) {
         if (this.away != away) {
             this.away = away;
+            context.isolation.countConnections(away ? -1 : 1);
             room.link.sendMessage(new GatewayMessage.ReportAway(handle, away));
         }
     }
@@ -185,10 +186,17 @@ public final class PlayerSession {
         }
     }
 
-    /** Sends the connection's whole state on a new link. */
-    void sendJoin() {
+    /**
+     * Sends the connection's whole state on a new link.
+     *
+     * @param mayHaveMoved whether the gateway was out of contact for so long that the client may have abandoned this connection
+     */
+    void sendJoin(boolean mayHaveMoved) {
         room.link.sendMessage(
                 new GatewayMessage.Join(handle, room.roomId, playerId, sessionHash, welcomed, away, lastRuling));
+        if (prober.isSilenceExcused() || (mayHaveMoved && !away)) {
+            room.link.sendMessage(new GatewayMessage.ReportIsolation(handle));
+        }
         if (joinCompleted) {
             joinStartedAt = context.readClock();
             submissions.forEach(this::sendSubmission);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class PrimaryLocator {
     private static final long PROBE_INTERVAL_MICROS = 25_000;
 
+    /** How often a gateway with a working link asks another replica who leads. */
+    private static final long VERIFICATION_INTERVAL_MICROS = 1_000_000;
+
     /** A replica that has not replied for this long is unreachable. */
     private static final long REPLY_TIMEOUT_MICROS = 1_000_000;
 
@@ -19,6 +22,8 @@ final class PrimaryLocator {
     private final int shard;
     private final Map<String, Reply> replies = new HashMap<>();
     private long nextProbeAt = Long.MIN_VALUE;
+    private long nextVerificationAt = Long.MIN_VALUE;
+    private int verificationCount;
 
     PrimaryLocator(ShardNetwork network, int shard) {
         this.network = network;
@@ -30,6 +35,22 @@ final class PrimaryLocator {
             nextProbeAt = serviceTime + PROBE_INTERVAL_MICROS;
             for (String nodeId : network.getReplicas(shard)) {
                 network.sendPacket(nodeId, shard, new GatewayPacket.Probe());
+            }
+        }
+    }
+
+    /** Probes the other replicas in turn. A primary whose Raft node is blocked, as by a hung disk, keeps its links alive after it has been deposed. */
+    void verifyPrimary(String primary, long serviceTime) {
+        if (serviceTime >= nextVerificationAt) {
+            nextVerificationAt = serviceTime + VERIFICATION_INTERVAL_MICROS;
+            List<String> others = network.getReplicas(shard).stream()
+                    .filter(nodeId -> !nodeId.equals(primary))
+                    .toList();
+            if (!others.isEmpty()) {
+                network.sendPacket(
+                        others.get(Math.floorMod(verificationCount++, others.size())),
+                        shard,
+                        new GatewayPacket.Probe());
             }
         }
     }

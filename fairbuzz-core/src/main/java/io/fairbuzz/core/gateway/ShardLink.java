@@ -56,12 +56,12 @@ final class ShardLink {
         sessions.put(session.handle, session);
         context.isolation.countConnections(1);
         session.room.sessions.add(session);
-        session.sendJoin();
+        session.sendJoin(false);
     }
 
     void removeSession(PlayerSession session) {
         GatewayRoom room = session.room;
-        if (sessions.remove(session.handle) != null) {
+        if (sessions.remove(session.handle) != null && !session.isAway()) {
             context.isolation.countConnections(-1);
         }
         if (room.sessions.remove(session) && room.sessions.isEmpty()) {
@@ -109,6 +109,8 @@ final class ShardLink {
         }
         if (primary == null || suspected || silenceMicros > LinkTimeouts.STALL_MICROS) {
             locator.probeReplicas(serviceTime);
+        } else {
+            locator.verifyPrimary(primary, serviceTime);
         }
         if (outbox.isEmpty() && serviceTime - lastSentAt >= LinkTimeouts.HEARTBEAT_MICROS) {
             flush();
@@ -121,6 +123,8 @@ final class ShardLink {
                 locator.recordReply(fromNodeId, reply.leader(), context.serviceClock.getServiceTime());
                 if (reply.primaryTerm() > term || (reply.primaryTerm() == term && term > 0 && primary == null)) {
                     openLink(fromNodeId, reply.primaryTerm());
+                } else if (reply.leader() != null && !reply.leader().equals(primary)) {
+                    suspected = true;
                 }
             }
             case ReplicaPacket.Reset reset -> {
@@ -143,7 +147,15 @@ final class ShardLink {
         epoch++;
         nextSentSequence = 0;
         nextReceivedSequence = 0;
-        sessions.values().forEach(PlayerSession::sendJoin);
+        boolean mayHaveMoved = getOutageMicros() > LinkTimeouts.MAX_FRAME_GAP_MICROS;
+        sessions.values().forEach(session -> session.sendJoin(mayHaveMoved));
+    }
+
+    /** Returns the link's silence plus the recent pauses, because a batch that was queued during a pause proves no contact. */
+    private long getOutageMicros() {
+        long pausedMicros =
+                context.serviceClock.getPausedMicrosSince(context.readClock() - 2 * LinkTimeouts.MAX_FRAME_GAP_MICROS);
+        return context.serviceClock.getServiceTime() - lastReceivedAt + pausedMicros;
     }
 
     private void closeLink() {

@@ -102,7 +102,7 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
-    /** The gateway is cut off from its clients, so the connection's silence is time lost to the service. */
+    /** The gateway is cut off from its clients, or was out of contact for long, so the player gets the reconnect grace. */
     record ReportIsolation(int handle) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {

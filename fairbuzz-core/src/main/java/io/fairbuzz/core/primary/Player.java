@@ -142,17 +142,19 @@ final class Player {
 
     void loseConnection(Attachment attachment) {
         removeAttachment(attachment);
-        if (!attachment.away) {
-            excuseLostTime();
-            startAbsence(Absence.ORPHANED);
+        if (attachment.away) {
+            refreshPresence();
+        } else {
+            startGrace();
         }
-        refreshPresence();
     }
 
-    /** Gives the player the whole window from their next join. */
-    void excuseLostTime() {
+    /** Awaits a reconnect, and gives the player the whole window from their next join. */
+    void startGrace() {
         lostTimeExcused = true;
         context.markInterruption();
+        startAbsence(Absence.ORPHANED);
+        refreshPresence();
     }
 
     /** Returns when the deadline and the lower bound of a rejoining player start. */

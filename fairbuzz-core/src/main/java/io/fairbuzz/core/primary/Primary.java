@@ -71,6 +71,14 @@ final class Primary {
         return true;
     }
 
+    /** A linked gateway probes its primary when it hears nothing from it, so prompts may not be reaching its players. */
+    void receiveProbe(long gatewayId) {
+        GatewayLink link = links.get(gatewayId);
+        if (link != null && !link.attachments.isEmpty()) {
+            context.markInterruption();
+        }
+    }
+
     long flush() {
         long now = context.readClock();
         if (now - tickedAt >= PrimaryContext.TICK_MICROS / 2) {
@@ -115,7 +123,7 @@ final class Primary {
                 attachment.away = report.away();
                 player.refreshPresence();
             }
-            case GatewayMessage.ReportIsolation _ -> player.excuseLostTime();
+            case GatewayMessage.ReportIsolation _ -> player.startGrace();
             case GatewayMessage.Detach detach -> player.detachConnection(attachment, detach);
             case GatewayMessage.Join join ->
                 throw new IllegalStateException("the link already has the handle of " + join);

@@ -71,6 +71,9 @@ public final class ShardReplica {
     }
 
     public void receivePacket(String fromNodeId, long gatewayId, GatewayPacket packet) {
+        if (primary != null && packet instanceof GatewayPacket.Probe) {
+            primary.receiveProbe(gatewayId);
+        }
         switch (packet) {
             case GatewayPacket.Probe _ ->
                 environment.sendPacket(

@@ -51,7 +51,7 @@ public final class DelayEstimator {
         return Math.max(lastMaxMicros, previousMaxMicros);
     }
 
-    private long getPeakMicros(long now) {
+    public long getPeakMicros(long now) {
         return peakMicros == 0 ? 0 : (long) (peakMicros * Math.pow(0.5, (now - peakAt) / PEAK_HALF_LIFE_MICROS));
     }
 }

@@ -145,6 +145,103 @@ class FailoverTest {
     }
 
     @Test
+    void isolationIsReplayedToTheNextPrimary() {
+        var others = IntStream.range(0, 5)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
+                .toList();
+        first.silent = true;
+        others.forEach(connection -> connection.silent = true);
+        shard.advanceMillis(2500);
+        shard.failOver();
+        shard.advanceMillis(100);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(3500);
+        var hedge = shard.joinPlayer(shard.gatewayB, "first");
+        shard.advanceMillis(200);
+        hedge.sendAnswer(200);
+        shard.advanceMillis(100);
+
+        assertThat(hedge.frames).endsWith("receipt 200");
+    }
+
+    @Test
+    void slowLinksWithPingsInPhaseAreNotTakenForIsolation() {
+        first.pongDelayMillis = 800;
+        for (int index = 0; index < 5; index++) {
+            shard.joinPlayer(shard.gatewayA, "other" + index).pongDelayMillis = 800;
+        }
+        shard.advanceMillis(15_000);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(600 + 3000 + 1000); // The window, the largest allowance and one probe.
+
+        assertThat(second.frames).endsWith("ruling 1 winner=null NO_ANSWER");
+    }
+
+    @Test
+    void gatewayLeavesADeposedPrimaryThatStillSendsHeartbeats() {
+        shard.deposePrimarySilently();
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(1100);
+
+        assertThat(first.frames).endsWith("prompt 1");
+    }
+
+    @Test
+    void connectionAbandonedDuringALongPauseDoesNotEndTheNextGrace() {
+        shard.gatewayA.paused = true;
+        first.silent = true;
+        shard.advanceMillis(3500);
+        var moved = shard.joinPlayer(shard.gatewayB, "first");
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        second.sendAnswer(300);
+        shard.advanceMillis(100);
+        shard.gatewayB.paused = true;
+        shard.failOver();
+        shard.gatewayA.paused = false;
+        shard.advanceMillis(4500);
+        var returned = shard.joinPlayer(shard.gatewayA, "first");
+        returned.sendAnswer(moved.prompt, 200);
+        shard.advanceMillis(0);
+
+        assertThat(returned.frames).endsWith("ruling 1 winner=first RANKED");
+    }
+
+    @Test
+    void promptLostBetweenPrimaryAndGatewayDoesNotCountAgainstThePlayer() {
+        shard.gatewayA.inboundBlocked = true;
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(2100);
+        var moved = shard.joinPlayer(shard.gatewayB, "first");
+        shard.advanceMillis(200 + 1100);
+        moved.sendAnswer(200);
+        shard.advanceMillis(100);
+
+        assertThat(moved.frames).contains("receipt 200");
+    }
+
+    @Test
+    void nobodyIsMarkedAwayBeforeAnIsolationIsDetected() {
+        shard.advanceMillis(700);
+        var others = IntStream.range(0, 5)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
+                .toList();
+        shard.advanceMillis(1000);
+        first.silent = true;
+        shard.advanceMillis(3100);
+        others.forEach(connection -> connection.silent = true);
+        shard.advanceMillis(2000);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(2500);
+        var hedge = shard.joinPlayer(shard.gatewayB, "first");
+        shard.advanceMillis(200 + 900);
+        hedge.sendAnswer(200);
+        shard.advanceMillis(100);
+
+        assertThat(hedge.frames).contains("receipt 200");
+    }
+
+    @Test
     void restartResumesTheQuestionButPromptsNoNewSession() {
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);

@@ -19,6 +19,8 @@ import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,17 +35,25 @@ final class ShardFixture implements ReplicaEnvironment {
     int lateWinnerCount;
 
     private final Queue<Runnable> packets = new ArrayDeque<>();
+    private final Queue<Map.Entry<Long, Runnable>> timers = new PriorityQueue<>(Map.Entry.comparingByKey());
     private final Queue<byte[]> uncommitted = new ArrayDeque<>();
     private final Archive archive = new Archive(new MemoryStore());
     private ShardReplica replica = new ShardReplica(this, new ShardState(archive), false);
     private long term = 1;
+    private String leader = "n1";
+
+    /** A former primary that has not noticed the new term, or null. */
+    private ShardReplica deposed;
+
+    private String sender = leader;
 
     final class TestGateway implements ShardNetwork {
         final long id;
         final Gateway core;
-        final Queue<ReplicaPacket> inbox = new ArrayDeque<>();
+        final Queue<Runnable> inbox = new ArrayDeque<>();
         boolean paused;
         boolean partitioned;
+        boolean inboundBlocked;
 
         TestGateway(long id) {
             this.id = id;
@@ -52,20 +62,20 @@ final class ShardFixture implements ReplicaEnvironment {
 
         @Override
         public List<String> getReplicas(int shard) {
-            return List.of("n1");
+            return deposed == null ? List.of("n1") : List.of("n1", "n2");
         }
 
         @Override
         public void sendPacket(String nodeId, int shard, GatewayPacket packet) {
             var decoded = GatewayPacket.read(new BinaryReader(packet.encode()));
             if (!partitioned) {
-                packets.add(() -> replica.receivePacket("gateway", id, decoded));
+                packets.add(() -> selectSender(nodeId).receivePacket("gateway", id, decoded));
             }
         }
 
         void runLoop() {
             while (!paused && !inbox.isEmpty()) {
-                core.receivePacket("n1", 0, inbox.remove());
+                inbox.remove().run();
             }
             if (!paused) {
                 core.tick(now, false);
@@ -86,7 +96,7 @@ final class ShardFixture implements ReplicaEnvironment {
     }
 
     TestConnection joinPlayer(TestGateway gateway, String playerId, String sessionId) {
-        var connection = new TestConnection(this, packets);
+        var connection = new TestConnection(this);
         connection.session = gateway.core.joinPlayer(connection, ROOM, playerId, sessionId);
         advanceMillis(5);
         return connection;
@@ -118,10 +128,21 @@ final class ShardFixture implements ReplicaEnvironment {
         replica.startLeading(++term);
     }
 
+    /** Elects a replica on node "n2", while the one on "n1" goes on sending heartbeats. */
+    void deposePrimarySilently() {
+        deposed = replica;
+        leader = "n2";
+        restartFromSnapshot();
+    }
+
     void restartFromSnapshot() {
         replica.getState().saveLiveState();
         replica = new ShardReplica(this, new ShardState(archive), false);
         failOver();
+    }
+
+    void runAfter(long delayMillis, Runnable task) {
+        timers.add(Map.entry(now + delayMillis * 1000, task));
     }
 
     void advanceMillis(long millis) {
@@ -143,14 +164,25 @@ final class ShardFixture implements ReplicaEnvironment {
         for (int hop = 0; hop < 6; hop++) {
             gatewayA.runLoop();
             gatewayB.runLoop();
+            while (!timers.isEmpty() && timers.element().getKey() <= now) {
+                timers.remove().getValue().run();
+            }
             while (!packets.isEmpty()) {
                 packets.remove().run();
             }
             while (!commitsHeld && !uncommitted.isEmpty()) {
                 replica.applyEntry(term, uncommitted.remove(), false);
             }
-            replica.flush();
+            if (deposed != null) {
+                selectSender("n1").flush();
+            }
+            selectSender(leader).flush();
         }
+    }
+
+    private ShardReplica selectSender(String nodeId) {
+        sender = nodeId;
+        return nodeId.equals(leader) ? replica : deposed;
     }
 
     @Override
@@ -166,8 +198,10 @@ final class ShardFixture implements ReplicaEnvironment {
     @Override
     public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {
         var gateway = gatewayId == gatewayA.id ? gatewayA : gatewayB;
-        if (!gateway.partitioned) {
-            gateway.inbox.add(ReplicaPacket.read(new BinaryReader(packet.encode())));
+        if (!gateway.partitioned && !gateway.inboundBlocked) {
+            String fromNodeId = sender;
+            var decoded = ReplicaPacket.read(new BinaryReader(packet.encode()));
+            gateway.inbox.add(() -> gateway.core.receivePacket(fromNodeId, 0, decoded));
         }
     }
 
@@ -178,7 +212,7 @@ final class ShardFixture implements ReplicaEnvironment {
 
     @Override
     public String findLeader() {
-        return "n1";
+        return leader;
     }
 
     @Override

@@ -9,7 +9,6 @@ import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 
 /** Records the frames other than pings as text, and answers pings unless it is silent. */
 final class TestConnection implements PlayerConnection {
@@ -18,14 +17,13 @@ final class TestConnection implements PlayerConnection {
     SharedPrompt prompt;
     long elapsedMicros;
     int pingCount;
+    long pongDelayMillis;
     boolean silent;
 
     private final ShardFixture fixture;
-    private final Queue<Runnable> packets;
 
-    TestConnection(ShardFixture fixture, Queue<Runnable> packets) {
+    TestConnection(ShardFixture fixture) {
         this.fixture = fixture;
-        this.packets = packets;
     }
 
     void sendAnswer(long reactionMillis) {
@@ -46,7 +44,7 @@ final class TestConnection implements PlayerConnection {
     public void sendPing(int id, int nextMillis) {
         pingCount++;
         if (!silent) {
-            packets.add(() -> session.onPong(id, fixture.now, fixture.now));
+            fixture.runAfter(pongDelayMillis, () -> session.onPong(id, fixture.now, fixture.now));
         }
     }
 
