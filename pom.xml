@@ -21,6 +21,7 @@
     <module>fairbuzz-protocol</module>
     <module>fairbuzz-server</module>
     <module>fairbuzz-client</module>
+    <module>fairbuzz-simulation</module>
     <module>fairbuzz-loadtest</module>
     <module>fairbuzz-cli</module>
   </modules>

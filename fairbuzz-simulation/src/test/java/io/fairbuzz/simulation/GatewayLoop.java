@@ -1,0 +1,91 @@
+package io.fairbuzz.simulation;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.gateway.Gateway;
+import io.fairbuzz.core.gateway.IsolationDetector;
+import io.fairbuzz.core.gateway.ShardNetwork;
+import io.fairbuzz.core.gateway.StampSigner;
+import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.link.ReplicaPacket;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/** Drives a production {@link Gateway} as the server's event loop does: read sockets, deliver packets, tick. */
+final class GatewayLoop implements ShardNetwork {
+    private static final long BUSY_MICROS = 20_000;
+
+    final NodeProcess process;
+    final SimulatedThread thread;
+    final long gatewayId;
+    final Gateway gateway;
+
+    private final Set<GatewaySocket> readableSockets = new LinkedHashSet<>();
+    private final Queue<Runnable> packets = new ArrayDeque<>();
+    private long pollStartedAt;
+    private long drainedAt;
+    private long busyUntil;
+
+    GatewayLoop(NodeProcess process, IsolationDetector isolation) {
+        this.process = process;
+        thread = process.startThread("g" + process.loops.size(), this::runIteration);
+        gatewayId = process.simulator.random.nextLong();
+        gateway = new Gateway(gatewayId, thread::readClock, new StampSigner(List.of(new byte[32])), this, isolation);
+        pollStartedAt = thread.readClock();
+        drainedAt = pollStartedAt;
+    }
+
+    void markReadable(GatewaySocket socket) {
+        thread.execute(() -> readableSockets.add(socket));
+    }
+
+    void receivePacket(String fromNodeId, int shard, byte[] bytes) {
+        thread.execute(() -> packets.add(() -> {
+            ReplicaPacket packet = ReplicaPacket.read(new BinaryReader(bytes));
+            if (packet instanceof ReplicaPacket.Batch batch && !batch.messages().isEmpty()) {
+                busyUntil = process.simulator.getTime() + BUSY_MICROS;
+                process.simulator.traceEvent(() -> this + " receives from " + fromNodeId + "/s" + shard + " " + packet);
+            }
+            gateway.receivePacket(fromNodeId, shard, packet);
+        }));
+    }
+
+    void fireTrigger(Cluster.Trigger trigger) {
+        process.cluster.triggerListener.onTrigger(trigger, process.node, thread);
+    }
+
+    @Override
+    public List<String> getReplicas(int shard) {
+        return process.cluster.getMemberIds(shard);
+    }
+
+    @Override
+    public void sendPacket(String nodeId, int shard, GatewayPacket packet) {
+        Node target = process.cluster.getNode(nodeId);
+        ShardDriver replica = target.process.replicas.get(shard);
+        byte[] bytes = packet.encode();
+        process.sendMessage(thread, target, PeerLink.Traffic.GATEWAY, () -> replica.receivePacket(this, bytes));
+    }
+
+    @Override
+    public String toString() {
+        return thread.toString();
+    }
+
+    private long runIteration() {
+        if (!readableSockets.isEmpty()) {
+            process.simulator.drawPermutation(readableSockets).forEach(socket -> socket.readFrames(drainedAt));
+            readableSockets.clear();
+        }
+        drainedAt = pollStartedAt;
+        gateway.flush();
+        while (!packets.isEmpty()) {
+            packets.remove().run();
+        }
+        long intervalMicros = gateway.tick(drainedAt, process.simulator.getTime() < busyUntil);
+        pollStartedAt = thread.readClock();
+        return intervalMicros;
+    }
+}

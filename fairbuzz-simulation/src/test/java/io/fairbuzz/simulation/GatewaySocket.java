@@ -1,0 +1,145 @@
+package io.fairbuzz.simulation;
+
+import io.fairbuzz.client.player.Connection;
+import io.fairbuzz.core.gateway.PlayerConnection;
+import io.fairbuzz.core.gateway.PlayerSession;
+import io.fairbuzz.core.gateway.SharedPrompt;
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.LongConsumer;
+
+/** The server's end of a player's connection: translates between wire messages and the core. */
+final class GatewaySocket implements PlayerConnection {
+    final ClientSocket client;
+
+    private final GatewayLoop loop;
+
+    /** Each element takes the earliest possible time of its arrival. */
+    private final Queue<LongConsumer> unreadFrames = new ArrayDeque<>();
+
+    private PlayerSession session;
+
+    GatewaySocket(GatewayLoop loop, ClientSocket client) {
+        this.loop = loop;
+        this.client = client;
+        loop.process.sockets.add(this);
+    }
+
+    void receiveUpgrade() {
+        enqueueFrame(_ -> loop.thread.emitOutput(client::deliverOpen));
+    }
+
+    void receiveMessage(ClientMessage message) {
+        enqueueFrame(earliest -> handleMessage(message, earliest, loop.thread.readClock()));
+    }
+
+    void receiveClose(int closeCode) {
+        enqueueFrame(_ -> {
+            loop.process.sockets.remove(this);
+            if (session != null) {
+                session.onClosed(closeCode == CloseCodes.NORMAL);
+            }
+        });
+    }
+
+    void readFrames(long drainedAt) {
+        while (!unreadFrames.isEmpty()) {
+            unreadFrames.remove().accept(drainedAt);
+        }
+    }
+
+    @Override
+    public void sendWelcome() {
+        PlayerHistory player = client.player;
+        writeFrame(new ServerMessage.Welcome(player.room.id, player.id, player.room.listEndpoints(client.node)));
+    }
+
+    @Override
+    public void sendPing(int id, int nextMillis) {
+        writeFrame(new ServerMessage.Ping(id, nextMillis));
+    }
+
+    @Override
+    public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
+        int windowMillis = (int) Durations.toMillis(prompt.answerWindowMicros());
+        writeFrame(new ServerMessage.Prompt(
+                prompt.question(),
+                prompt.stamp(),
+                prompt.promptJson(),
+                windowMillis,
+                Math.max(0, elapsedMicros),
+                eligible));
+        loop.fireTrigger(Cluster.Trigger.PROMPT_WRITE);
+    }
+
+    @Override
+    public void sendCutoff(int question, long cutoffMicros) {
+        writeFrame(new ServerMessage.Cutoff(question, cutoffMicros));
+    }
+
+    @Override
+    public void sendReceipt(int question, long reactionMicros) {
+        writeFrame(new ServerMessage.Receipt(question, reactionMicros));
+    }
+
+    @Override
+    public void sendRefusal(int question, RefusalReason reason) {
+        writeFrame(new ServerMessage.Refusal(question, reason.name(), ""));
+    }
+
+    @Override
+    public void sendRuling(SharedRuling ruling, PlayerOutcome outcome) {
+        writeFrame(RulingFrames.createFrame(ruling.summary(), ruling.top(), RulingFrames.convertOutcome(outcome)));
+        loop.fireTrigger(Cluster.Trigger.RULING_WRITE);
+    }
+
+    @Override
+    public void close(DisconnectReason reason) {
+        int closeCode = switch (reason) {
+            case UNKNOWN_ROOM -> CloseCodes.INVALID_TOKEN;
+            case SESSION_REPLACED -> CloseCodes.REPLACED;
+            default -> CloseCodes.TRY_NEXT_ENDPOINT; // A client treats all other codes alike.
+        };
+        loop.thread.emitOutput(() -> {
+            loop.process.simulator.traceEvent(() -> loop + " closes " + client + ": " + reason);
+            loop.process.simulator.incrementCounter("close." + reason);
+            loop.process.sockets.remove(this);
+            client.deliverClose(closeCode);
+        });
+    }
+
+    private void enqueueFrame(LongConsumer frame) {
+        if (loop.process.running) {
+            unreadFrames.add(frame);
+            loop.markReadable(this);
+        } else {
+            client.deliverClose(Connection.ABNORMAL_CLOSURE);
+        }
+    }
+
+    private void writeFrame(ServerMessage message) {
+        loop.thread.emitOutput(() -> client.deliverMessage(message));
+    }
+
+    private void handleMessage(ClientMessage message, long earliest, long latest) {
+        switch (message) {
+            case ClientMessage.Join(String playerId, String sessionId) ->
+                session = loop.gateway.joinPlayer(this, client.player.room.id, playerId, sessionId);
+            case ClientMessage.Pong(long id) -> session.onPong(id, earliest, latest);
+            case ClientMessage.Displayed(int question) -> session.onDisplayed(question, earliest, latest);
+            case ClientMessage.Pass(int question) -> session.onPass(question, earliest, latest);
+            case ClientMessage.Answer(int question, String stamp, long reactionMicros, String choice) -> {
+                session.onAnswer(question, stamp, reactionMicros, choice, earliest, latest);
+                loop.fireTrigger(Cluster.Trigger.ANSWER_READ);
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.fairbuzz.simulation;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A machine: what outlives its process. */
+final class Node {
+    final Cluster cluster;
+    final String id;
+    final Map<Integer, RaftDisk> disks = new TreeMap<>();
+
+    /** By the ID of the target node. */
+    final Map<String, PeerLink> links = new HashMap<>();
+
+    /** The last process, which may have ended. */
+    NodeProcess process;
+
+    long pausedUntil;
+    long poweredOffUntil;
+    long clientsBlockedUntil;
+    long diskSlowUntil;
+
+    Node(Cluster cluster, String id) {
+        this.cluster = cluster;
+        this.id = id;
+    }
+
+    boolean isRunning() {
+        return process.running;
+    }
+
+    void startProcess() {
+        cluster.simulator.traceEvent(() -> id + " starts");
+        process = new NodeProcess(this);
+    }
+
+    @Override
+    public String toString() {
+        return id;
+    }
+}

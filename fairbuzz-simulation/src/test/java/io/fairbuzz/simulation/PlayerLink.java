@@ -1,0 +1,50 @@
+package io.fairbuzz.simulation;
+
+import java.util.List;
+
+/** A player's network. Unless it is stalled, its round trip is within every allowance. */
+final class PlayerLink {
+    static final long MAX_ROUND_TRIP_MICROS = 900_000;
+
+    enum Kind {
+        FIBER(12_000, 18_000),
+        BROADBAND(30_000, 90_000),
+        /** Mostly at its minimum; handoffs come without warning. */
+        MOBILE(80_000, MAX_ROUND_TRIP_MICROS),
+        CONGESTED(800_000, MAX_ROUND_TRIP_MICROS);
+
+        final long minRoundTripMicros;
+        final long maxRoundTripMicros;
+
+        Kind(long minRoundTripMicros, long maxRoundTripMicros) {
+            this.minRoundTripMicros = minRoundTripMicros;
+            this.maxRoundTripMicros = maxRoundTripMicros;
+        }
+    }
+
+    final Kind kind;
+    long stalledUntil;
+
+    /** The longest time that a frame has spent in the network, in either direction. */
+    long maxTransitMicros;
+
+    private final Simulator simulator;
+
+    PlayerLink(Simulator simulator) {
+        this.simulator = simulator;
+        this.kind = simulator.drawElement(List.of(Kind.values()));
+    }
+
+    /** Returns whether the round trips of a reconnect together stay within every allowance. */
+    boolean isFast() {
+        return kind.maxRoundTripMicros < MAX_ROUND_TRIP_MICROS;
+    }
+
+    long drawOneWayMicros() {
+        boolean steady = kind == Kind.MOBILE && simulator.drawBoolean(0.85);
+        return (steady
+                        ? kind.minRoundTripMicros
+                        : simulator.random.nextLong(kind.minRoundTripMicros, kind.maxRoundTripMicros))
+                / 2;
+    }
+}

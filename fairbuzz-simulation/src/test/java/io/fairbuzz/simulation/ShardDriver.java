@@ -1,0 +1,160 @@
+package io.fairbuzz.simulation;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.host.HostQueries;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.log.LogEntry;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.primary.ReplicaEnvironment;
+import io.fairbuzz.core.primary.ShardReplica;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Connects a production {@link ShardReplica} to its thread, its log and the network, and serves host requests. */
+final class ShardDriver implements ReplicaEnvironment {
+    static final HostReply UNAVAILABLE = new HostReply.Failure(HostReply.Reason.UNAVAILABLE);
+
+    private static final double SNAPSHOT_PROBABILITY = 0.03;
+
+    final NodeProcess process;
+    final int shard;
+    final RaftReplica raft;
+
+    private final SimulatedThread thread;
+    private HeapStore store;
+    private ShardReplica replica;
+
+    ShardDriver(NodeProcess process, int shard, RaftDisk disk) {
+        this.process = process;
+        this.shard = shard;
+        thread = process.startThread("s" + shard, () -> replica.flush());
+        restoreState(disk.getSnapshot());
+        raft = new RaftReplica(this, disk);
+    }
+
+    ShardState getState() {
+        return replica.getState();
+    }
+
+    void applyEntry(RaftDisk.Entry entry) {
+        boolean replayed = raft.recovery.isRecovering();
+        thread.execute(() -> {
+            if (entry.data.length > 0) {
+                replica.applyEntry(entry.position.term(), entry.data, replayed);
+            }
+            if (process.simulator.drawBoolean(SNAPSHOT_PROBABILITY)) {
+                getState().saveLiveState();
+                RaftDisk.Snapshot snapshot = new RaftDisk.Snapshot(entry.position, store.copy());
+                callLog(() -> raft.disk.saveSnapshot(snapshot));
+            }
+        });
+    }
+
+    void loadSnapshot(RaftDisk.Snapshot snapshot) {
+        stopLeading();
+        thread.execute(() -> restoreState(snapshot));
+    }
+
+    void startLeading(long term) {
+        thread.execute(() -> replica.startLeading(term));
+    }
+
+    void stopLeading() {
+        thread.execute(() -> replica.stopLeading());
+    }
+
+    void receivePacket(GatewayLoop sender, byte[] bytes) {
+        thread.execute(() -> {
+            GatewayPacket packet = GatewayPacket.read(new BinaryReader(bytes));
+            if (packet instanceof GatewayPacket.Batch batch && !batch.messages().isEmpty()) {
+                process.simulator.traceEvent(() -> this + " receives from " + sender + " " + packet);
+            }
+            replica.receivePacket(sender.process.node.id, sender.gatewayId, packet);
+        });
+    }
+
+    /** Never replies if a read cannot be confirmed. */
+    void serveRequest(HostRequest request, Consumer<HostReply> onReply) {
+        Consumer<HostReply> respond = reply -> thread.emitOutput(() -> onReply.accept(reply));
+        thread.execute(() -> {
+            if (raft.recovery.isRecovering()) {
+                respond.accept(UNAVAILABLE);
+            } else if (!HostQueries.needsPrimary(request)) {
+                runQuery(request, respond);
+            } else if (!replica.submitRequest(request, respond)) {
+                respond.accept(UNAVAILABLE);
+            }
+        });
+    }
+
+    HostReply readLocalState(HostRequest request) {
+        return new HostQueries(getState(), false).answerQuery(request, process.node.id);
+    }
+
+    @Override
+    public long readClock() {
+        return thread.readClock();
+    }
+
+    @Override
+    public void appendEntry(long term, byte[] entry) {
+        List<LogRecord> records = LogEntry.decode(entry).records();
+        records.forEach(record -> process.simulator.traceEvent(() -> this + " proposes " + record));
+        callLog(() -> raft.proposeEntry(term, entry));
+        if (records.stream().anyMatch(LogRecord.Ruling.class::isInstance)) {
+            process.cluster.triggerListener.onTrigger(Cluster.Trigger.RULING_APPEND, process.node, thread);
+        }
+    }
+
+    @Override
+    public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {
+        Node target = process.cluster.getNode(nodeId);
+        byte[] bytes = packet.encode();
+        for (GatewayLoop loop : target.process.loops) {
+            if (loop.gatewayId == gatewayId) {
+                process.sendMessage(
+                        thread,
+                        target,
+                        PeerLink.Traffic.GATEWAY,
+                        () -> loop.receivePacket(process.node.id, shard, bytes));
+            }
+        }
+    }
+
+    @Override
+    public String findLeader() {
+        return raft.getLeaderId();
+    }
+
+    @Override
+    public boolean isAcceptingPlayers() {
+        return true;
+    }
+
+    @Override
+    public String toString() {
+        return thread.toString();
+    }
+
+    private void runQuery(HostRequest request, Consumer<HostReply> respond) {
+        if (request instanceof HostRequest.GetRuling && readLocalState(request) instanceof HostReply.RulingPage page) {
+            respond.accept(page);
+        } else {
+            callLog(() -> raft.confirmRead(() -> thread.execute(() -> respond.accept(readLocalState(request)))));
+        }
+    }
+
+    private void callLog(Runnable call) {
+        thread.emitOutput(() -> raft.thread.execute(call));
+    }
+
+    private void restoreState(RaftDisk.Snapshot snapshot) {
+        store = snapshot.store().copy();
+        replica = new ShardReplica(this, new ShardState(new Archive(store)), false);
+    }
+}

@@ -1,0 +1,116 @@
+package io.fairbuzz.simulation;
+
+import io.fairbuzz.core.host.HostRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** One run: rooms play under faults, the faults end, and then the service must finish everything that it owes. */
+final class Simulation {
+    private static final long FAULT_PHASE_MICROS = 35_000_000;
+    private static final long LIVENESS_TIMEOUT_MICROS = 60_000_000;
+    private static final long STEP_MICROS = 500_000;
+
+    /** Longer than a withheld answer or a retry is delayed, plus its reply. */
+    private static final long DRAIN_MICROS = 13_000_000;
+
+    /** {@code violation} is null if every check held. {@code trace} is empty unless it was requested. */
+    record Result(long seed, Check.Violation violation, Map<String, Long> counters, List<String> trace) {}
+
+    private final Simulator simulator;
+    private final Cluster cluster;
+    private final FaultInjector injector;
+    private final List<RoomHistory> rooms = new ArrayList<>();
+    private final List<SimulatedHost> hosts = new ArrayList<>();
+
+    private Simulation(Simulator simulator) {
+        this.simulator = simulator;
+        cluster = new Cluster(simulator);
+        injector = new FaultInjector(cluster, FAULT_PHASE_MICROS);
+        simulator.traceEvent(() -> injector.profile + " with members " + cluster.membersByShard);
+        for (int remaining = simulator.random.nextInt(1, 4); remaining > 0; remaining--) {
+            addRoom();
+        }
+    }
+
+    static Result runSeed(long seed, boolean tracing) {
+        Simulator simulator = new Simulator(seed, tracing);
+        Check.Violation violation = null;
+        try {
+            new Simulation(simulator).runPhases();
+        } catch (RuntimeException exception) {
+            simulator.traceEvent(() -> exception + " at " + Arrays.toString(exception.getStackTrace()));
+            violation = exception instanceof Check.Violation failed
+                    ? failed
+                    : new Check.Violation(Check.NO_EXCEPTION, exception.toString(), exception);
+        }
+        return new Result(seed, violation, simulator.counters, simulator.trace);
+    }
+
+    private void addRoom() {
+        RoomHistory room = new RoomHistory(cluster, injector.faults);
+        List<Node> gateways =
+                simulator.drawBoolean(0.5) ? cluster.nodes : List.of(simulator.drawElement(cluster.nodes));
+        List<SimulatedPlayer> players = new ArrayList<>();
+        for (int remaining = simulator.random.nextInt(1, 15); remaining > 0; remaining--) {
+            PlayerHistory player = new PlayerHistory(room, "p" + rooms.size() + (char) ('a' + players.size()));
+            room.players.add(player);
+            players.add(new SimulatedPlayer(player, simulator.drawElement(gateways), FAULT_PHASE_MICROS));
+        }
+        SimulatedHost host = new SimulatedHost(room, injector::areFaultsOver);
+        host.createRoom(() -> players.forEach(SimulatedPlayer::start));
+        rooms.add(room);
+        hosts.add(host);
+    }
+
+    private void runPhases() {
+        while (!injector.areFaultsOver()) {
+            simulator.runUntil(simulator.getTime() + STEP_MICROS);
+        }
+        long timeoutAt = simulator.getTime() + LIVENESS_TIMEOUT_MICROS;
+        while (!areHostsFinished() && simulator.getTime() < timeoutAt) {
+            simulator.runUntil(simulator.getTime() + STEP_MICROS);
+        }
+        cluster.logMonitor.checkAgreement();
+        Check.LIVENESS.require(areHostsFinished(), () -> "a room has not completed a round with all its players");
+        simulator.runUntil(simulator.getTime() + DRAIN_MICROS);
+        for (RoomHistory room : rooms) {
+            checkDeliveries(room);
+            cluster.listRunningReplicas(room.shard).forEach(replica -> auditReplica(room, replica));
+        }
+    }
+
+    private boolean areHostsFinished() {
+        return hosts.stream().allMatch(SimulatedHost::isFinished);
+    }
+
+    private static void checkDeliveries(RoomHistory room) {
+        for (QuestionHistory question : room.questions) {
+            question.answers
+                    .values()
+                    .forEach(answer ->
+                            Check.P3_EVERY_ANSWER_GETS_A_REPLY.require(!answer.awaitingReply, answer::toString));
+        }
+        for (AnswerHistory answer : room.questions.getLast().answers.values()) {
+            Check.LIVENESS.require(answer.rulingFrame != null, () -> answer + " got no ruling");
+            for (ClientSocket socket : answer.player.sockets) {
+                Check.P3_EVERY_ANSWER_GETS_A_REPLY.require(
+                        !socket.isOpen() || socket.missingReplyCount == 0,
+                        () -> socket + " has missingReplyCount=" + socket.missingReplyCount);
+            }
+        }
+    }
+
+    /** Reads every result from the replica's own state, and checks it like any other reply. */
+    private void auditReplica(RoomHistory room, ShardDriver replica) {
+        Check.LIVENESS.require(!replica.raft.recovery.isRecovering(), () -> replica + " has not recovered");
+        List<HostRequest> requests = new ArrayList<>(List.of(RoomHistory.FEED_REQUEST));
+        for (QuestionHistory question : room.questions) {
+            requests.add(question.createRulingRequest());
+            room.players.forEach(
+                    player -> requests.add(new HostRequest.GetAnswer(room.id, question.number, player.id)));
+        }
+        requests.forEach(request -> room.recordReply(request, simulator.getTime(), replica.readLocalState(request)));
+    }
+}

@@ -1,0 +1,60 @@
+package io.fairbuzz.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.model.RefusalReason;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
+    private static final long SEED_COUNT = Long.getLong("simulation.count", 200);
+
+    @Test
+    void everySeedKeepsEveryPromise() throws IOException {
+        SeedRunner runner = new SeedRunner();
+        runner.runSeeds(FIRST_SEED, SEED_COUNT);
+
+        assertThat(runner.describeFailures(Path.of("target"))).isEmpty();
+        if (SEED_COUNT >= 200) {
+            assertThat(runner.counters.keySet()).as("exercised cases").containsAll(listExpectedCounters());
+        }
+    }
+
+    @Test
+    void seedDeterminesTheTrace() {
+        Set<List<String>> traces = new HashSet<>();
+        for (long seed = 0; seed < 4; seed++) {
+            Simulation.Result result = Simulation.runSeed(seed, true);
+
+            assertThat(Simulation.runSeed(seed, true).trace())
+                    .hasSizeGreaterThan(100)
+                    .isEqualTo(result.trace());
+            assertThat(Simulation.runSeed(seed, false).counters()).isEqualTo(result.counters());
+            traces.add(result.trace());
+        }
+        assertThat(traces).hasSize(4);
+    }
+
+    private static List<String> listExpectedCounters() {
+        return Stream.of(
+                        Stream.of(Fault.Kind.values()).map(kind -> "fault." + kind),
+                        Stream.of(SimulatedPlayer.Disruption.values()).map(disruption -> "player." + disruption),
+                        Stream.of(RefusalReason.values()).map(reason -> "reply." + reason),
+                        Stream.of(
+                                        Check.P5_FAILURE_COSTS_NO_ANSWER,
+                                        Check.P6_SLOW_LINK_COSTS_NO_ANSWER,
+                                        Check.P7_PAUSE_COSTS_NO_ANSWER)
+                                .map(check -> "checked." + check),
+                        Stream.of("player.hedged", "raft.disk_rolled_back", "raft.snapshot_installed"),
+                        Stream.of("ruling.buzzer_cutoff", "ruling.tie_breaker"))
+                .flatMap(Function.identity())
+                .toList();
+    }
+}
