@@ -202,7 +202,8 @@ public final class LocalCluster implements AutoCloseable {
         settings.put("client.listen", NodeSlot.HOST + ":" + slot.getClientPort());
         settings.put("peer.listen", NodeSlot.HOST + ":" + slot.getPeerPort());
         settings.put("peer.advertise", NodeSlot.HOST + ":" + slot.getPeerPort());
-        if (!options.warmUp()) {
+        // Nodes that share a core would starve each other's heartbeats while they warm up.
+        if (!options.warmUp() || options.nodeCount() > Runtime.getRuntime().availableProcessors() * 2) {
             settings.putIfAbsent("node.warm_up_ms", "0");
         }
         settings.putAll(options.nodeSettings().apply(slot));

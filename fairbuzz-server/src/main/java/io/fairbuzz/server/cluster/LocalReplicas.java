@@ -32,6 +32,9 @@ final class LocalReplicas {
     private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
     private volatile @Nullable ControlReplica controlReplica;
     private long reconciledVersion = -1;
+    /** Whether a map that the control leader confirmed has shown this process's address. */
+    private boolean wasRegistered;
+
     private Map<Assignment, List<Member>> storedPeers = Map.of();
     private Set<Integer> obsoleteShardIds = Set.of();
 
@@ -72,6 +75,11 @@ final class LocalReplicas {
             }
             return;
         }
+        if (wasRegistered && !isRegistered(map) && map.findMember(node.nodeId()) != null) {
+            // Two processes with one ID would have one vote each.
+            throw new IllegalStateException("a node at another address has taken over node.id=" + node.nodeId());
+        }
+
         storeMapIfRelevant(map);
         Set<Integer> unassignedShardIds = new HashSet<>(logs.keySet());
         unassignedShardIds.addAll(services.listStoredShardIds());
@@ -99,6 +107,7 @@ final class LocalReplicas {
                 deleteReplica(shard);
             }
             obsoleteShardIds = Set.of();
+            wasRegistered |= isRegistered(cache.getMap());
         }
     }
 
