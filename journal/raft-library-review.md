@@ -16,7 +16,11 @@ RPC) before relying on it. These findings come from reading, not from failures.
 | A large snapshot can be copied | 5-minute timeout; a buffer that grows 1 KB at a time; a 1 s sleep when throttled; truncation during the copy restarts it | Longer timeout, larger buffer, own throttle, no automatic snapshot during a copy |
 | An added member's catch-up is noticed | Not in an idle group, if its first response comes early (fixed after 1.4.1) | Empty entries during a change |
 | A replica with an empty log can vote | It refuses pre-votes from outside its configuration, which is empty | It starts with the initial members |
+| The library leaves the JVM's signals alone | It handles SIGUSR2, which Flight Recorder uses. A recording then lost most samples and left three dump files a second | `bin/fairbuzz` gives the JVM another signal |
 | Background tasks always run | The pools have no queue and reject beyond 64 or 100 threads | Higher limits |
+
+One trial copied a 1 GiB snapshot in 34 s at the default limit of 32 MiB/s, while the leader committed 27 snapshot
+thresholds of entries.
 
 Of the two other unreleased fixes, one is in a request processor that we do not use. The other releases a lock after an
 exception in `stepDown`, for which we found no trigger.

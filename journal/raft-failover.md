@@ -1,0 +1,42 @@
+# Failover time, spurious elections and idle cost
+
+## Problem
+
+With SOFAJRaft's own timers the prototype had to choose: a 400 ms election timeout gave a spurious election under load,
+and 700 ms took 1.1 s to fail over. Its timer fires periodically and only then checks the leader's silence, so detection
+takes between one and two timeouts.
+
+## Changes
+
+- The election timer fires when the silence reaches the timeout, plus 10 to 150 ms of jitter.
+- A broken connection to the leader triggers a probe. If that is refused, the follower treats the timeout as expired.
+  Pre-vote still needs a majority to agree, so one follower's wrong guess costs nothing.
+- A split vote is retried after 150 to 300 ms, doubling up to 2.4 to 4.8 s, so that a slow disk can still finish one.
+- Timers that are due within 250 ms after a local pause wait until the sockets have been read.
+- A leader steps down only after two timeouts without a quorum. No read relies on a lease.
+
+With a 750 ms timeout, `experiments/replication/measure_failover.py` gave these times to a new leader's first commit, on
+an idle 3-node cluster on a 32-core VM whose load average from other work was 50 to 260:
+
+| Fault, 9 times each | Elections | Median ms | Maximum ms |
+|---|---|---|---|
+| SIGSTOP for 200 ms, and for 500 ms | 0 | | |
+| SIGSTOP for 2 s: the timer alone | 12 | 781 | 868 |
+| SIGKILL: the probe | 12 | 144 | 207 |
+
+The last three changes were not measured by themselves.
+
+## Idle cost
+
+The first version polled the election timer every 50 to 200 ms, and every group kept its own heartbeat phase. An idle
+wake-up costs about 100 us on these VMs, which we had underestimated. The figures are for the Java threads of one process
+with six replicas in `experiments/replication/run`, as the median and range of six VMs:
+
+| Variant | Percent of a core |
+|---|---|
+| Polling timers | 4.8 (3.1-5.9) |
+| Heartbeats handled on the transport thread; not kept, see [raft-latency.md](raft-latency.md) | 4.1 (3.2-4.7) |
+| That, plus the exact election timer and heartbeats rounded to a common 150 ms grid | 2.0 (1.7-3.9) |
+
+In a real node with four replicas, the Raft and transport threads then used 1.7 to 1.8%. Suspending the heartbeats of
+idle groups would remove most of that, but a silent leader would then be noticed only when a question opens.
