@@ -40,13 +40,10 @@ interface DelayPredictor {
 
     /** 1.5 times an exponentially decaying maximum. */
     final class DecayingPeak implements DelayPredictor {
-        private final double halfLifeMicros;
+        private static final double HALF_LIFE_MICROS = 30_000_000;
+
         private long peakMicros;
         private long peakAt = Long.MIN_VALUE / 2;
-
-        DecayingPeak(long halfLifeSeconds) {
-            halfLifeMicros = halfLifeSeconds * 1e6;
-        }
 
         @Override
         public void addSample(long now, long rttMicros) {
@@ -60,7 +57,7 @@ interface DelayPredictor {
         }
 
         private long getPeakMicros(long now) {
-            return (long) (peakMicros * Math.pow(0.5, (now - peakAt) / halfLifeMicros));
+            return (long) (peakMicros * Math.pow(0.5, (now - peakAt) / HALF_LIFE_MICROS));
         }
     }
 

@@ -12,6 +12,7 @@ final class PlayerModel {
 
     private static final long OVERDUE_PROBE_MICROS = 250_000;
     private static final long FAST_LINK_MICROS = 40_000;
+    private static final long LONG_AWAY_TIMEOUT_MICROS = 15_000_000;
 
     /** The player's part in one question. Both times are set when the input happens. */
     static final class Response {
@@ -102,8 +103,10 @@ final class PlayerModel {
         long allowanceMicros = policy.rule() == Policy.Rule.CAP_IF_RESPONSIVE && !silent
                 ? MAX_LINK_DELAY_MICROS
                 : response.allowanceMicros;
-        return Math.min(
-                response.promptSentAt + windowMicros + allowanceMicros, unansweredSince + MAX_LINK_DELAY_MICROS);
+        boolean hasLongTimeout =
+                policy.rule() == Policy.Rule.LONG_AWAY_TIMEOUT && allowanceMicros == MAX_LINK_DELAY_MICROS;
+        long awayAt = unansweredSince + (hasLongTimeout ? LONG_AWAY_TIMEOUT_MICROS : MAX_LINK_DELAY_MICROS);
+        return Math.min(response.promptSentAt + windowMicros + allowanceMicros, awayAt);
     }
 
     /** Runs {@code onDelivery} when a frame that is sent now reaches the player, unless the player has vanished. */

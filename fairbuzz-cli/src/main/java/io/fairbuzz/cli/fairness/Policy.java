@@ -29,11 +29,11 @@ record Policy(
             ofPredictor("No estimator, always 1,200 ms", DelayPredictor.None::new, 1200),
             ofPredictor("No estimator, always 3,000 ms", DelayPredictor.None::new, 3000),
             ofPredictor("Mean + 4 deviations", DelayPredictor.MeanAndDeviation::new, 1200),
-            ofPredictor("1.5 x peak, 30 s half-life", () -> new DelayPredictor.DecayingPeak(30), 1200),
+            ofPredictor("1.5 x decaying peak", DelayPredictor.DecayingPeak::new, 1200),
             ofPredictor("Quantile histogram", DelayPredictor.QuantileHistogram::new, 1200),
             ofPredictor("Two-state model", DelayPredictor.TwoState::new, 1200),
             ofPredictor("No floor: mean + 4 deviations", DelayPredictor.MeanAndDeviation::new, 0),
-            ofPredictor("No floor: 1.5 x peak, 30 s half-life", () -> new DelayPredictor.DecayingPeak(30), 0),
+            ofPredictor("No floor: 1.5 x decaying peak", DelayPredictor.DecayingPeak::new, 0),
             ofPredictor("No floor: quantile histogram", DelayPredictor.QuantileHistogram::new, 0),
             ofPredictor("No floor: two-state model", DelayPredictor.TwoState::new, 0),
             ofPredictor("No floor", DelayPredictor.Production::new, 0),
@@ -42,6 +42,7 @@ record Policy(
             ofRule("No window for a silent player", Rule.SKIP_WINDOW_IF_SILENT),
             ofRule("No floor for a fast link", Rule.NO_FLOOR_IF_FAST),
             ofRule("3,000 ms for a responsive player", Rule.CAP_IF_RESPONSIVE),
+            ofRule("Away after 15 s for a link with spikes", Rule.LONG_AWAY_TIMEOUT),
             ofProbeInterval(250),
             ofProbeInterval(1000),
             ofProbeInterval(5000),
@@ -65,7 +66,9 @@ record Policy(
         /** {@link #EVIDENCE}, but a player whose round trips were all below 40 ms gets the bare prediction. */
         NO_FLOOR_IF_FAST,
         /** {@link #EVIDENCE}, but a player with any frame since the prompt gets the cap. */
-        CAP_IF_RESPONSIVE
+        CAP_IF_RESPONSIVE,
+        /** {@link #EVIDENCE}, but a player whose allowance is the cap is away only after 15 s of silence. */
+        LONG_AWAY_TIMEOUT
     }
 
     static Policy ofRule(String name, Rule rule) {

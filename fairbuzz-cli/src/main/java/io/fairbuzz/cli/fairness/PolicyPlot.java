@@ -71,7 +71,8 @@ final class PolicyPlot {
             case FIRST_ARRIVAL -> appendText(x + 8, y - 6, fill, policy.name());
             case TRAILING_WINDOW -> appendText(x + 16, y + 4, fill, policy.name());
             case MEDIAN_RTT -> appendText(x + 8, y + 14, fill, policy.name());
-            case WORST_RTT, ORACLE -> appendText(x, y - 10, fill + " text-anchor='middle'", policy.name());
+            case WORST_RTT -> appendText(x, y - 10, fill + " text-anchor='middle'", policy.name());
+            case ORACLE -> appendText(x, y < BOTTOM ? y + 18 : y - 10, fill + " text-anchor='middle'", policy.name());
             default -> appendText(x + 6, y - 10, fill + " font-weight='bold'", policy.name());
         }
     }

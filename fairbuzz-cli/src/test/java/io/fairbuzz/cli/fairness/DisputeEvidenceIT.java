@@ -1,0 +1,134 @@
+package io.fairbuzz.cli.fairness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fairbuzz.cli.demo.DemoCluster;
+import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.client.player.PlayerClient;
+import io.fairbuzz.client.player.PlayerListener;
+import io.fairbuzz.client.player.PlayerSession;
+import io.fairbuzz.loadtest.faults.NodeProcess;
+import io.fairbuzz.loadtest.link.DelayedConnector;
+import io.fairbuzz.loadtest.link.LinkObserver;
+import io.fairbuzz.protocol.host.AnswerReport;
+import io.fairbuzz.protocol.host.PlayerGrant;
+import io.fairbuzz.protocol.host.QuestionBody;
+import io.fairbuzz.protocol.host.RoomSettings;
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Settles the disputes of docs/fairness.md from the host API alone. */
+@Tag("slow")
+@Timeout(240)
+class DisputeEvidenceIT {
+    private static final long REACTION_MICROS = 200_000;
+
+    @Test
+    void evidenceExplainsAPauseALateAnswerAndAnImpossibleTime(@TempDir Path directory) throws Exception {
+        try (DemoCluster cluster = DemoCluster.start(LocalClusterOptions.of(directory, 3))) {
+            String roomId = cluster.host().createRoom(RoomSettings.DEFAULT).join();
+            List<ScriptedPlayer> players = List.of(
+                    seatPlayer(cluster, roomId, "paused", new ScriptedPlayer(REACTION_MICROS, REACTION_MICROS)),
+                    seatPlayer(cluster, roomId, "late", new ScriptedPlayer(REACTION_MICROS, 6_000_000)),
+                    seatPlayer(cluster, roomId, "impossible", new ScriptedPlayer(60_000_000, REACTION_MICROS)));
+            cluster.host()
+                    .openQuestion(roomId, 1, QuestionBody.of("Buzz!").withAnswerWindowMs(600))
+                    .join();
+            players.getFirst().prompted.await();
+            for (NodeProcess node : cluster.getNodes()) {
+                node.pause();
+            }
+            Thread.sleep(400);
+            for (NodeProcess node : cluster.getNodes()) {
+                node.resume();
+            }
+            players.get(1).refused.await();
+
+            AnswerReport paused = cluster.host().getAnswer(roomId, 1, "paused").join();
+            assertThat(paused.rank()).isEqualTo(1);
+            assertThat(getNumber(paused, "/pause_ms")).isGreaterThan(300);
+            assertThat(getNumber(paused, "/round_trip_us") - getNumber(paused, "/min_round_trip_us"))
+                    .isGreaterThan(300_000);
+            assertThat(getNumber(paused, "/unexplained_delay_ms")).isZero();
+
+            AnswerReport late = cluster.host().getAnswer(roomId, 1, "late").join();
+            assertThat(late.status()).isEqualTo("no_answer");
+            assertThat(late.evidence().at("/close/reason").asText()).isEqualTo("deadline");
+            assertThat(getNumber(late, "/late_answer/reaction_us")).isEqualTo(REACTION_MICROS);
+            assertThat(getNumber(late, "/late_answer/min_round_trip_us"))
+                    .isGreaterThan(getNumber(late, "/close/deadline_us"));
+
+            AnswerReport impossible =
+                    cluster.host().getAnswer(roomId, 1, "impossible").join();
+            assertThat(impossible.reason()).isEqualTo("exceeds_round_trip");
+            assertThat(getNumber(impossible, "/reaction_us")).isGreaterThan(getNumber(impossible, "/round_trip_us"));
+        }
+    }
+
+    private static long getNumber(AnswerReport report, String pointer) {
+        JsonNode value = report.evidence().at(pointer);
+        assertThat(value.isNumber()).as("%s in %s", pointer, report).isTrue();
+        return value.asLong();
+    }
+
+    private static ScriptedPlayer seatPlayer(DemoCluster cluster, String roomId, String playerId, ScriptedPlayer player)
+            throws InterruptedException {
+        PlayerGrant grant =
+                cluster.host().createTokens(roomId, List.of(playerId)).join().getFirst();
+        PlayerClient client = cluster.players();
+        client.joinRoom(
+                grant.token(),
+                grant.endpoints(),
+                player,
+                new DelayedConnector(client.getConnector(), client, _ -> 0, player));
+        player.welcomed.await();
+        return player;
+    }
+
+    /** Its answer reaches the socket {@code arrivalMicros} after the prompt. It never completes a second join. */
+    private static final class ScriptedPlayer implements PlayerListener, LinkObserver {
+        final CountDownLatch welcomed = new CountDownLatch(1);
+        final CountDownLatch prompted = new CountDownLatch(1);
+        final CountDownLatch refused = new CountDownLatch(1);
+
+        private final long reportedMicros;
+        private final long arrivalMicros;
+
+        ScriptedPlayer(long reportedMicros, long arrivalMicros) {
+            this.reportedMicros = reportedMicros;
+            this.arrivalMicros = arrivalMicros;
+        }
+
+        @Override
+        public void onWelcome(PlayerSession session, ServerMessage.Welcome welcome) {
+            welcomed.countDown();
+        }
+
+        @Override
+        public void onPrompt(PlayerSession session, ServerMessage.Prompt prompt) {
+            session.submitAnswer(prompt.question(), reportedMicros, null);
+            prompted.countDown();
+        }
+
+        @Override
+        public void onRefusal(ServerMessage.Refusal refusal) {
+            refused.countDown();
+        }
+
+        @Override
+        public long getHoldMicros(ClientMessage message) {
+            if (message instanceof ClientMessage.Join && welcomed.getCount() == 0) {
+                return 600_000_000;
+            }
+            return message instanceof ClientMessage.Answer ? arrivalMicros : 0;
+        }
+    }
+}
