@@ -69,8 +69,9 @@ void open_question(Room *room, Slice body) {
         Seat *seat = &room->seats[index];
         if (!seat->connection)
             continue;
-        question->answers[index] = (Answer){.state = AWAITED, .player_id = seat->player_id};
-        question->awaited_count++;
+        question->answers[index] =
+            (Answer){.state = UNDECIDED, .is_awaited = !seat->is_away, .player_id = seat->player_id};
+        question->awaited_count += !seat->is_away;
         send_text_frame(seat->connection, view_buffer(&question->prompt_frame));
     }
 }
@@ -186,9 +187,11 @@ static void build_ruling(Room *room, Question *question) {
 
 static void close_question(Room *room, Question *question) {
     build_ruling(room, question);
-    for (size_t index = 0; index < question->seat_count; index++)
+    for (size_t index = 0; index < question->seat_count; index++) {
+        room->seats[index].is_away = question->answers[index].state == UNDECIDED;
         if (room->seats[index].connection && find_eligible_answer(question, index))
             send_ruling_frame(room->seats[index].connection, question, &question->answers[index]);
+    }
     for (LongPoll *poll; (poll = question->long_polls); free(poll)) {
         question->long_polls = poll->next;
         request_ruling(room, question, *poll);
@@ -196,10 +199,10 @@ static void close_question(Room *room, Question *question) {
 }
 
 static void complete_answer(Room *room, Question *question, Answer *answer, AnswerState state) {
-    if (!answer || answer->state != AWAITED || question->ranking)
+    if (!answer || answer->state != UNDECIDED || question->ranking)
         return;
     answer->state = state;
-    if (--question->awaited_count == 0)
+    if (answer->is_awaited && --question->awaited_count == 0)
         close_question(room, question);
 }
 
@@ -281,9 +284,12 @@ static void pass_question(Connection *connection, size_t number) {
 
 void handle_player_frame(Connection *connection, Slice frame) {
     Slice type = FIND_FIELD(frame, "type");
-    if (!connection->room)
+    if (!connection->room) {
         handle_join(connection, frame);
-    else if (are_equal(type, SLICE("\"answer\"")))
+        return;
+    }
+    connection->room->seats[connection->seat_index].is_away = false;
+    if (are_equal(type, SLICE("\"answer\"")))
         handle_answer(connection, frame);
     else if (are_equal(type, SLICE("\"pass\"")))
         pass_question(connection, parse_integer(FIND_FIELD(frame, "question"), 0));

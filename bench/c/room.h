@@ -6,12 +6,14 @@
 typedef struct {
     Slice player_id;        // Raw JSON string.
     Connection *connection; // The newest connection, or NULL if the player is not seated.
+    bool is_away;           // Missed a deadline and has sent no frame since.
 } Seat;
 
-typedef enum { NOT_ELIGIBLE, AWAITED, PASSED, ANSWERED } AnswerState;
+typedef enum { NOT_ELIGIBLE, UNDECIDED, PASSED, ANSWERED } AnswerState;
 
 typedef struct {
     AnswerState state;
+    bool is_awaited;
     uint32_t rank; // 0 unless ranked.
     int64_t reaction_us;
     const char *refusal_reason; // NULL for an accepted answer.

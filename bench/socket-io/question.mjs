@@ -31,8 +31,8 @@ export class Question {
   #awaitedIds;
   #deadlineTimer;
 
-  /** @param {string} roomId @param {number} number @param {QuestionBody} body @param {string[]} playerIds */
-  constructor(roomId, number, body, playerIds) {
+  /** @param {string} roomId @param {number} number @param {QuestionBody} body @param {string[]} playerIds @param {Set<string>} awayIds */
+  constructor(roomId, number, body, playerIds, awayIds) {
     this.roomId = roomId;
     this.number = number;
     this.windowMs = body.answer_window_ms ?? 10_000;
@@ -45,7 +45,8 @@ export class Question {
       answer_window_ms: this.windowMs,
     };
     this.#body = body;
-    this.#awaitedIds = new Set(playerIds);
+    this.undecidedIds = new Set(playerIds);
+    this.#awaitedIds = new Set(playerIds.filter((id) => !awayIds.has(id)));
     this.#deadlineTimer = setTimeout(() => this.#closeQuestion(), this.windowMs + ALLOWANCE_MS);
   }
 
@@ -68,7 +69,7 @@ export class Question {
     const bound = this.#answers.get(playerId);
     if (bound) return bound.reactionUs === reactionUs ? bound.reason : 'conflicting_retry';
     if (!this.eligibleIds.has(playerId)) return 'not_eligible';
-    if (!this.#awaitedIds.has(playerId)) return 'already_passed';
+    if (!this.undecidedIds.has(playerId)) return 'already_passed';
     if (this.isClosed) return 'late';
     const reason = this.#findBindingRefusal(reactionUs);
     this.#answers.set(playerId, { playerId, reactionUs, choice, reason, rank: 0 });
@@ -77,7 +78,9 @@ export class Question {
 
   /** @param {string} playerId A player who answered, passed or left. */
   stopAwaitingPlayer(playerId) {
-    if (!this.isClosed && this.#awaitedIds.delete(playerId) && this.#awaitedIds.size === 0) this.#closeQuestion();
+    if (this.isClosed) return;
+    this.undecidedIds.delete(playerId);
+    if (this.#awaitedIds.delete(playerId) && this.#awaitedIds.size === 0) this.#closeQuestion();
   }
 
   /** @param {string} playerId @returns {object} */

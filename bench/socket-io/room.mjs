@@ -8,6 +8,8 @@ export class Room {
   seats = new Map();
   /** @type {Question[]} */
   questions = [];
+  /** @type {Set<string>} Players who missed a deadline and have sent no message since. */
+  #awayIds = new Set();
   #io;
 
   /** @param {import("socket.io").Server} io @param {string} id */
@@ -18,9 +20,10 @@ export class Room {
 
   /** @param {import("./question.mjs").QuestionBody} body */
   openQuestion(body) {
-    const question = new Question(this.id, this.questions.length + 1, body, [...this.seats.keys()]);
+    const question = new Question(this.id, this.questions.length + 1, body, [...this.seats.keys()], this.#awayIds);
     this.questions.push(question);
     question.addCloseListener(() => {
+      this.#awayIds = new Set(question.undecidedIds);
       for (const playerId of question.eligibleIds)
         this.seats.get(playerId)?.send(question.buildRulingMessage(playerId));
     });
@@ -46,6 +49,7 @@ export class Room {
 
   /** @param {string} playerId @param {import("socket.io").Socket} socket @param {PlayerMessage} message */
   #handleMessage(playerId, socket, message) {
+    this.#awayIds.delete(playerId);
     if (message?.type !== 'answer' && message?.type !== 'pass') return;
     const question = this.questions[message.question - 1];
     if (message.type === 'answer') {
