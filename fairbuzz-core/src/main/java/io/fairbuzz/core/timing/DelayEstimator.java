@@ -3,20 +3,20 @@ package io.fairbuzz.core.timing;
 import io.fairbuzz.core.model.RoomSettings;
 
 /**
- * Predicts one connection's link delay from a slowly decaying peak of its round trips. A spike above the link's base
+ * Predicts one connection's link delay from a decaying peak of its round trips. A spike above the link's base
  * round trip counts many times over, because links that spike also stall for seconds (journal/deadline-policy.md).
  *
  * <p>A sample is an interval, which a server pause widens. The peak takes its lower bound and the base its upper bound,
  * so a pause of any length cannot raise the prediction.
  */
 public final class DelayEstimator {
-    private static final double PEAK_HALF_LIFE_MICROS = 30_000_000;
+    private static final double PEAK_HALF_LIFE_MICROS = 6_000_000;
     private static final long MARGIN_MICROS = 50_000;
 
     /** A peak up to this far above the base is jitter and not a spike. */
-    private static final long MAX_JITTER_MICROS = 50_000;
+    private static final long MAX_JITTER_MICROS = 30_000;
 
-    private static final long SPIKE_GAIN = 24;
+    private static final long SPIKE_GAIN = 48;
 
     private long baseMicros = Long.MAX_VALUE;
     private long peakMicros;
@@ -51,7 +51,11 @@ public final class DelayEstimator {
         return Math.max(lastMaxMicros, previousMaxMicros);
     }
 
+    /** The peak decays toward the base, so that a steady link has a steady prediction. */
     public long getPeakMicros(long now) {
-        return peakMicros == 0 ? 0 : (long) (peakMicros * Math.pow(0.5, (now - peakAt) / PEAK_HALF_LIFE_MICROS));
+        if (peakMicros <= baseMicros) {
+            return peakMicros;
+        }
+        return baseMicros + (long) ((peakMicros - baseMicros) * Math.pow(0.5, (now - peakAt) / PEAK_HALF_LIFE_MICROS));
     }
 }

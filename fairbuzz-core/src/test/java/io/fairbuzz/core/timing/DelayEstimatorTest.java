@@ -17,7 +17,7 @@ class DelayEstimatorTest {
 
     @Test
     void jitterOnASlowLinkIsNotASpike() {
-        estimator.addSample(0, 860_000, 860_000);
+        estimator.addSample(0, 875_000, 875_000);
         estimator.addSample(0, 900_000, 900_000);
         assertThat(estimator.getAllowanceMicros(0, SETTINGS)).isEqualTo(1_400_000);
     }
