@@ -66,7 +66,10 @@ public final class Findings {
     }
 
     public boolean hasFailure() {
-        return !violations.isEmpty() || wrongWinnerCount > 0 || sumCounts(Counter.ELIGIBLE_REFUSED) > 0;
+        return !violations.isEmpty()
+                || wrongWinnerCount > 0
+                || sumCounts(Counter.ELIGIBLE_REFUSED) > 0
+                || sumCounts(Counter.REFUSED_AFTER_GENERATOR_LAG) > 0;
     }
 
     void addViolation(Violation kind, String description) {

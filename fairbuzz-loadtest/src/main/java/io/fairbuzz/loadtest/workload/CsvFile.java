@@ -12,11 +12,12 @@ import java.util.List;
 final class CsvFile {
     private CsvFile() {}
 
-    /** Returns the rows below {@code header}, at least one, with NaN for an empty cell. Skips blank lines. */
+    /** Returns the rows below {@code header}, at least one, with NaN for an empty cell. Skips blank rows. */
     static List<double[]> readRows(Path file, String header) throws IOException {
         List<String> lines = new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
                 .lines()
-                .filter(line -> !line.isBlank())
+                .map(line -> line.replaceAll("\"([^\",]*)\"", "$1"))
+                .filter(line -> !line.replace(",", "").isBlank())
                 .toList();
         if (lines.size() < 2 || !lines.getFirst().replaceAll("[^\\w,]", "").equalsIgnoreCase(header)) {
             throw new IllegalArgumentException(file + ": expected the header " + header + " and at least one row");
