@@ -19,8 +19,8 @@ RPC) before relying on it. These findings come from reading, not from failures.
 | The library leaves the JVM's signals alone | It handles SIGUSR2, which Flight Recorder uses. A recording then lost most samples and left three dump files a second | `bin/fairbuzz` gives the JVM another signal |
 | Background tasks always run | The pools have no queue and reject beyond 64 or 100 threads | Higher limits |
 
-One trial copied a 1 GiB snapshot in 34 s at the default limit of 32 MiB/s, while the leader committed 27 snapshot
-thresholds of entries.
+One trial copied a 1 GiB snapshot in 34 s at the default limit of 32 MiB/s, while the leader committed entries
+of 27 times that trial's snapshot threshold.
 
 Of the two other unreleased fixes, one is in a request processor that we do not use. The other releases a lock after an
 exception in `stepDown`, for which we found no trigger.
