@@ -14,6 +14,7 @@ spent, and support no candidate behind the best report. Working through it gave 
 | Members went from ABC to ADE. B and C return with old disks and A with an empty one, and all three agree on ABC | Initial members that no reported log has seen must report too. Each replica remembers its past members, so that a merely outdated list does not make it wait for removed nodes |
 | With 5 members, 3 reports can miss a leader that still holds the old process's acknowledgement | A leader that any reporter hears must report |
 | With 5 members, 3 reports can miss a candidate that still holds the old process's vote | A round without every member counts only 4 election timeouts after the start |
+| With 5 members, two lost disks and one silent member, 3 reports can all lack a committed entry. The first version missed this | While a second member is recovering, every member must report |
 | An empty disk looks like a new group | A group forms only if all its members are empty and were started with the same set |
 | An empty replica's initial members have all been replaced | It also asks any node that sends it a Raft message |
 
