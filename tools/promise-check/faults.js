@@ -1,4 +1,5 @@
 import { cp, mkdir, rename, rm } from 'node:fs/promises';
+import { getQuestionPath, Host } from './host.js';
 import { PLAYERS } from './network.js';
 import { readClock, sleep } from './time.js';
 
@@ -48,6 +49,16 @@ function isolateNode({ cluster, network }, node) {
   for (const other of cluster.manifest.nodes) network.blockBothWays(node.node_id, other.node_id);
 }
 
+/** Writes 20 MB of questions to an empty room, which makes its shard truncate its log. @param {Host} host */
+async function fillShardLog(host) {
+  const roomId = await host.createRoom({});
+  const excluded_players = Array.from({ length: 10_000 }, (_, index) => `${index}`.padStart(64, 'x'));
+  for (let question = 1; question <= 31; question++) {
+    await host.sendRequest('PUT', getQuestionPath(roomId, question), { prompt: null, excluded_players });
+    await host.pollResource(`${getQuestionPath(roomId, question)}/ruling?wait_ms=5000`);
+  }
+}
+
 /** Each action leaves all nodes running; the caller heals the network. @type {Record<string, (fault: Fault) => Promise<void>>} */
 export const FAULT_ACTIONS = {
   kill: (fault) => restartNode(fault),
@@ -57,6 +68,11 @@ export const FAULT_ACTIONS = {
     await copyDisk(fault);
     await sleep(3000);
     await restartNode(fault, { disk: 'old' });
+  },
+  async log_truncation({ cluster, target }) {
+    await cluster.stopNode(target);
+    await Promise.all(cluster.manifest.nodes.map(() => fillShardLog(new Host(cluster.manifest))));
+    cluster.startNode(target);
   },
   async kill_all({ cluster, target, others, durationMs }) {
     await cluster.killAllNodes();

@@ -46,6 +46,21 @@ export const FRAME_PROBES = {
     assert.equal(await client.waitForClose(), 4004);
   },
 
+  async 'a client that stops reading is closed, and its room plays on'(host) {
+    const game = await Game.create(host);
+    const client = await game.joinPlayer('a');
+    client.answersPings = false;
+    client.socket.pause();
+    // 8 MB of prompts exceed the kernel's socket buffers.
+    while (game.question < 500) {
+      await game.openQuestion({ prompt: 'x'.repeat(16_000), excluded_players: ['a'] });
+      await game.readRuling();
+    }
+    client.socket.resume();
+    // The close frame is behind the unread data, so the server may drop the socket first.
+    assert.match(`${await client.waitForClose()}`, /4004|1006/);
+  },
+
   async 'a frame before the join gives 4004, and an expired token 4001'(host) {
     const game = await Game.create(host);
     const earlyClient = await game.connectClient();
