@@ -95,6 +95,13 @@ export const FAULT_ACTIONS = {
     isolateNode(fault, fault.target);
     await sleep(fault.durationMs);
   },
+  // Whatever the target decides while it is isolated is never committed.
+  async partition_then_kill(fault) {
+    isolateNode(fault, fault.target);
+    await sleep(1000);
+    await restartNode(fault);
+    fault.network.resetPeerConnections();
+  },
   async one_way_partition({ network, random, target, others, durationMs }) {
     const isOutbound = random.drawBoolean(50);
     for (const { node_id } of others) {

@@ -22,13 +22,14 @@ function getFaultClass(model, { requestedAt, rulingSeenAt }) {
 }
 
 /**
- * Requires the planned reaction of every honest, seated player in the ranking, even if the prompt never came. Only
- * the checker's own stalls excuse a missing one; an injected fault never does.
+ * Requires the planned reaction of every honest, seated player in the ranking, even if the prompt never came. A
+ * missing one is counted instead of failing if the checker's own stalls or the documented limit of outage detection explain it.
  * @param {Model} model @param {Expect} expect @param {ReturnType<typeof getFaultClass>} faultClass
  */
 function expectPlannedAnswers(model, expect, faultClass) {
   const rounds = model.ruledRounds.filter((round) => getFaultClass(model, round) === faultClass);
   let excusedCount = 0;
+  let undetectableCount = 0;
   for (const round of rounds) {
     const settings = model.roomSettings.get(round.roomId);
     const lagMs = model.getCheckerLagMs(round.requestedAt, round.rulingSeenAt) + SCHEDULING_MARGIN_MS;
@@ -40,10 +41,26 @@ function expectPlannedAnswers(model, expect, faultClass) {
       if (changedSession(model, turn)) continue;
       const isRanked = turn.entry?.reaction_us === plan.reactionUs;
       if (!isRanked && plan.downlinkMs + plan.uplinkMs + lagMs > settings.min_allowance_ms) excusedCount++;
+      else if (!isRanked && wasCutOffAlone(model, turn)) undetectableCount++;
       else expect(isRanked, () => describeLostAnswer(turn));
     }
   }
-  return `${rounds.length} rulings, ${excusedCount} answers excused by checker lag`;
+  return `${rounds.length} rulings; lost: ${excusedCount} to checker lag, ${undetectableCount} as a cut-off node's only connection`;
+}
+
+/** A node cannot tell its own outage from the failure of its only connection. @param {Model} model @param {Turn} turn */
+function wasCutOffAlone(model, { round, playerId }) {
+  return model.outages.some((outage) => {
+    if (outage.cause !== 'client_partition' || !overlapsInterval(outage, round.requestedAt, round.rulingSeenAt))
+      return false;
+    const connections = [...model.connections.values()].filter(
+      ({ nodeId, frames, close }) =>
+        nodeId === outage.nodeId &&
+        frames.some(({ frame, at }) => frame.type === 'welcome' && at < outage.startAt) &&
+        (close?.at ?? Infinity) > outage.startAt,
+    );
+    return connections.length === 1 && connections[0].roomId === round.roomId && connections[0].playerId === playerId;
+  });
 }
 
 /** A reload may outlast its question, and the new session then starts the next one late. @param {Model} model @param {Turn} turn */

@@ -93,7 +93,7 @@ const DEFECTS = {
     "the losing host's prompt": (events) => (findFrame(events, 'prompt').prompt = 'other'),
   },
   'C2 elapsed_time': { 'elapsed_us for the seated session': (events) => (findFrame(events, 'prompt').elapsed_us = 1) },
-  'C3 rulings_reach_connections': { 'a skipped ruling': (events) => (findFrame(events, 'ruling').type = 'ping') },
+  'C3 rulings_reach_players': { 'a skipped ruling': (events) => (findFrame(events, 'ruling').type = 'ping') },
   'C4 close_codes': { '4003 without a reload': (events) => (events.find(({ kind }) => kind === 'close').code = 4003) },
   'C5 frame_gap': { 'a gap above next_ms': (events) => (findFrame(events, 'ping').next_ms = 2500) },
   'C5 frame_after_answer': {
@@ -119,6 +119,17 @@ test('a stall of the checker excuses a lost answer only if it exhausts the allow
     findRuling(events).ranking.shift();
     assert.equal(getVerdict(events, 'P6 slow_links_lose_no_answer'), expected);
   }
+});
+
+test('a client partition excuses a lost answer only on a node with one connection', () => {
+  const events = [
+    ...createHistory(),
+    { kind: 'outage', startAt: 3020, at: 3700, nodeId: 'n1', cause: 'client_partition' },
+  ];
+  findRuling(events, 3).ranking.shift();
+  assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), 'FAIL');
+  events.findLast(({ kind }) => kind === 'connect').nodeId = 'n2';
+  assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), 'PASS');
 });
 
 for (const [checkName, defects] of Object.entries(DEFECTS)) {
