@@ -41,6 +41,9 @@ public final class RecoveryRule {
     private LogPosition minCandidatePosition = LogPosition.EMPTY;
     private List<String> members;
 
+    /** The end of the local log in the last round. */
+    private LogPosition localPosition = LogPosition.EMPTY;
+
     public RecoveryRule(String localNodeId, List<String> initialMembers) {
         this.localNodeId = localNodeId;
         members = initialMembers;
@@ -85,9 +88,13 @@ public final class RecoveryRule {
         };
     }
 
-    /** The replica has applied up to a commit index that a leader confirmed after {@link Stage#COLLECTING} ended. */
+    /**
+     * The replica has applied up to a commit index that a leader confirmed after {@link Stage#COLLECTING} ended.
+     * Has no effect until a round has found the local log level with the best report: a leader may still commit a later
+     * entry with an acknowledgement from the previous process.
+     */
     public void markCaughtUp() {
-        if (stage == Stage.CATCHING_UP) {
+        if (stage == Stage.CATCHING_UP && canSupportCandidate(localPosition)) {
             stage = Stage.RECOVERED;
         }
     }
@@ -107,6 +114,7 @@ public final class RecoveryRule {
      *     ended that relied on this replica's previous process, unless other members still support it
      */
     public boolean evaluateRound(ReplicaReport local, Collection<ReplicaReport> others, boolean earlierVotesExpired) {
+        localPosition = local.lastLogPosition();
         Map<String, ReplicaReport> reports = new TreeMap<>();
         others.forEach(report -> reports.put(report.nodeId(), report));
         reports.put(localNodeId, local);

@@ -101,6 +101,18 @@ class RecoveryRuleTest {
     }
 
     @Test
+    void recoversOnlyOnceItsLogHasReachedTheBestReport() {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes("abc"));
+        rule.evaluateRound(createReport("a", 8, "abc"), createReports("bc", 9, "abc"), false);
+        rule.markCaughtUp();
+        assertThat(rule.getStage()).isEqualTo(Stage.CATCHING_UP);
+
+        rule.evaluateRound(createReport("a", 9, "abc"), List.of(), false);
+        rule.markCaughtUp();
+        assertThat(rule.getStage()).isEqualTo(Stage.RECOVERED);
+    }
+
+    @Test
     void bootstrapNeedsEveryMemberToBeEmptyAndToAgree() {
         RecoveryRule rule = new RecoveryRule("a", parseNodes("abcde"));
         ReplicaReport local = createReport("a", 0, "abcde");
