@@ -156,6 +156,7 @@ public final class PlayerSession {
             return;
         }
         lastPromptedQuestion = prompt.question();
+        connections.setPreferredConnection(null);
         questions.removeIf(state -> !state.isAwaitingReply());
         Question state = new Question(prompt, scheduler.getTimeMicros() - prompt.elapsedMicros());
         questions.add(state);
@@ -180,7 +181,7 @@ public final class PlayerSession {
         lastRuledQuestion = ruling.question();
         // Hedged connections are surplus between questions. The one that delivered the ruling first is kept.
         if (lastRuledQuestion >= lastPromptedQuestion) {
-            connections.closeOthers(connection, CloseCodes.GOING_AWAY);
+            connections.setPreferredConnection(connection);
         }
         listener.onRuling(ruling);
     }

@@ -33,6 +33,8 @@ final class SessionConnections {
     private List<String> endpoints;
     private int nextEndpointIndex;
     private @Nullable String lastFailedEndpoint;
+    private @Nullable Entry preferred;
+    private long preferredMicros;
     private int failureCount;
     private int failedHedgeCount;
     private long lastFailureMicros;
@@ -96,6 +98,15 @@ final class SessionConnections {
         for (int index = 0; index < entries.size(); index++) {
             entries.get(index).sendMessage(message);
         }
+    }
+
+    /**
+     * Closes the other connections once {@code entry} has proved alive with a later ping; null cancels that. A frame
+     * alone proves nothing, because it may have been in flight when its node failed.
+     */
+    void setPreferredConnection(@Nullable Entry entry) {
+        preferred = entries.size() > 1 ? entry : null;
+        preferredMicros = preferred == null ? 0 : scheduler.getTimeMicros();
     }
 
     void closeOthers(@Nullable Entry retained, int closeCode) {
@@ -231,6 +242,10 @@ final class SessionConnections {
             if (message instanceof ServerMessage.Ping ping) {
                 connection.sendMessage(new ClientMessage.Pong(ping.id()));
                 frameGapMicros = ping.nextMillis() * 1000L;
+                if (this == preferred && scheduler.getTimeMicros() - preferredMicros >= OVERDUE_MICROS) {
+                    preferred = null;
+                    closeOthers(this, CloseCodes.GOING_AWAY);
+                }
             } else if (message instanceof ServerMessage.Welcome welcome) {
                 welcomed = true;
                 if (!welcome.endpoints().isEmpty() && !welcome.endpoints().equals(endpoints)) {

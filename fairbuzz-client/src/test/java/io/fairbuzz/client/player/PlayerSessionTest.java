@@ -107,6 +107,10 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
         second.receiveRuling(1);
         second.receiveRuling(1);
         assertThat(events).containsExactly("ruling 1");
+        assertThat(listOpenEndpoints()).as("before a later ping").containsExactly("a", "b");
+
+        advanceMillis(1000);
+        second.listener.onMessage(new ServerMessage.Ping(8, 2000));
         assertThat(first.closeCode).isEqualTo(CloseCodes.GOING_AWAY);
         assertThat(session.getCurrentEndpoint()).isEqualTo("b");
     }
