@@ -76,7 +76,7 @@ public final class IsolationDetector {
             return gatewaysAskedToProbe.remove(gatewayId) ? Verdict.SUSPECTED : Verdict.CONNECTED;
         }
         // Slow links whose pings are in phase, as after a mass rejoin, are all silent once in each ping interval.
-        return overdueCount == 0 || silentCount < MIN_SILENT_RATIO * responsiveCount
+        return overdueCount < MIN_SILENT_COUNT || silentCount < MIN_SILENT_RATIO * responsiveCount
                 ? Verdict.SUSPECTED
                 : Verdict.ISOLATED;
     }

@@ -115,8 +115,8 @@ final class Player {
                 context.absences.recordOrphanReturn();
             }
         }
-        // The replayed connection of a hedged player may be the dead one, while the live one was lost with its gateway.
-        if (!join.welcomed() || !hedged) {
+        // A replayed connection that is away, or one of several, may be dead, and the live one lost with its gateway.
+        if (!join.welcomed() || !(hedged || join.away())) {
             absence = Absence.NONE;
             lostTimeExcused = false;
         }

@@ -242,6 +242,27 @@ class FailoverTest {
     }
 
     @Test
+    void replayedConnectionThatIsAwayDoesNotEndTheGrace() {
+        first.silent = true;
+        var moved = shard.joinPlayer(shard.gatewayB, "first");
+        shard.advanceMillis(6000);
+        shard.gatewayA.partitioned = true;
+        shard.advanceMillis(1600);
+        shard.openQuestion(1, 600);
+        shard.gatewayA.partitioned = false;
+        shard.gatewayB.paused = true;
+        shard.failOver();
+        shard.advanceMillis(300);
+        shard.joinPlayer(shard.gatewayA, "second").sendAnswer(second.prompt, 300);
+        shard.advanceMillis(3500);
+        var returned = shard.joinPlayer(shard.gatewayA, "first");
+        returned.sendAnswer(moved.prompt, 200);
+        shard.advanceMillis(0);
+
+        assertThat(returned.frames).endsWith("ruling 1 winner=first RANKED");
+    }
+
+    @Test
     void restartResumesTheQuestionButPromptsNoNewSession() {
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
