@@ -2,6 +2,7 @@ package io.fairbuzz.simulation;
 
 import io.fairbuzz.client.player.Connection;
 import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.function.LongSupplier;
 
@@ -14,6 +15,9 @@ final class ClientSocket implements Connection {
     final long openedAt;
     long welcomedAt = Simulator.NEVER;
     long closedAt = Simulator.NEVER;
+
+    /** Whether the server answered the join with close code 4002. */
+    boolean joinRedirected;
 
     /** Answer frames sent, less receipts and refusals received. */
     int missingReplyCount;
@@ -107,6 +111,7 @@ final class ClientSocket implements Connection {
     void deliverClose(int closeCode) {
         deliverIfOpen(() -> {
             simulator.traceEvent(() -> this + " is closed with " + closeCode);
+            joinRedirected = closeCode == CloseCodes.TRY_NEXT_ENDPOINT && !isJoined();
             abandon();
             listener.onClose(closeCode);
         });

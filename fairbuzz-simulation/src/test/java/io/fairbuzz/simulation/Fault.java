@@ -41,6 +41,10 @@ record Fault(Kind kind, List<Node> nodes, long startedAt, long endedAt, long con
         }
     }
 
+    long getDurationMicros() {
+        return endedAt - startedAt;
+    }
+
     boolean overlapsInterval(long from, long to) {
         return startedAt <= to && endedAt >= from;
     }

@@ -1,5 +1,6 @@
 package io.fairbuzz.simulation;
 
+import io.fairbuzz.core.link.LinkTimeouts;
 import java.util.List;
 
 /**
@@ -7,8 +8,10 @@ import java.util.List;
  * tell its own outage from a slow link, so the player may miss the ruling. All other checks still apply.
  */
 enum Limit {
-    /** The player had to reconnect, and a second fault at the endpoints made that take longer than the room waits. */
+    /** The player had to reconnect, and attempts on other failed endpoints made that take longer than the room waits. */
     FALLBACK_ENDPOINT_FAILED,
+    /** The player's node failed again before it had recovered, so the client noticed the outage later than the primary. */
+    GATEWAY_FAILED_TWICE,
     /** The player's node was cut off from its clients, and had too few of them to notice. */
     CLIENT_PARTITION_OF_FEW,
     /** The player's node was cut off from its clients, too briefly to notice. That time plus the link's delay exceeded the allowance. */
@@ -16,6 +19,7 @@ enum Limit {
 
     private static final int MIN_DETECTABLE_CONNECTION_COUNT = 4;
     private static final long DETECTION_MICROS = 2_500_000;
+    private static final long RELINK_MICROS = 250_000;
 
     static Limit findApplicableLimit(AnswerHistory answer, List<Fault> faults) {
         for (Fault fault : faults) {
@@ -26,11 +30,14 @@ enum Limit {
                 if (fault.connectionCount() < MIN_DETECTABLE_CONNECTION_COUNT) {
                     return CLIENT_PARTITION_OF_FEW;
                 }
-                long durationMicros = fault.endedAt() - fault.startedAt();
+                long durationMicros = fault.getDurationMicros();
                 if (durationMicros < DETECTION_MICROS && durationMicros > computeSpareMicros(answer)) {
                     return BRIEF_CLIENT_PARTITION;
                 }
             }
+        }
+        if (hasGatewayFailedTwice(answer, faults)) {
+            return GATEWAY_FAILED_TWICE;
         }
         return wasReconnectDelayed(answer, faults) ? FALLBACK_ENDPOINT_FAILED : null;
     }
@@ -39,6 +46,28 @@ enum Limit {
         return player.sockets.stream()
                 .anyMatch(socket -> fault.nodes().contains(socket.node)
                         && fault.overlapsInterval(socket.openedAt, socket.closedAt));
+    }
+
+    private static boolean hasGatewayFailedTwice(AnswerHistory answer, List<Fault> faults) {
+        for (Fault first : faults) {
+            for (Fault second : faults) {
+                if (first.startedAt() < second.startedAt()
+                        && second.startedAt() < first.endedAt() + RELINK_MICROS
+                        && Math.min(first.getDurationMicros(), second.getDurationMicros()) > LinkTimeouts.STALL_MICROS
+                        && Math.max(first.endedAt(), second.endedAt())
+                                > Math.max(
+                                        answer.question.requestedAt,
+                                        first.startedAt() + LinkTimeouts.MAX_FRAME_GAP_MICROS)
+                        && answer.player.sockets.stream()
+                                .filter(socket ->
+                                        socket.welcomedAt < second.startedAt() && socket.closedAt > second.startedAt())
+                                .anyMatch(socket -> first.nodes().contains(socket.node)
+                                        && second.nodes().contains(socket.node))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static long computeSpareMicros(AnswerHistory answer) {
@@ -57,6 +86,8 @@ enum Limit {
                 .orElseThrow();
         long delayMicros = 0;
         boolean ownReconnect = false;
+        boolean secondFailure =
+                faults.stream().mapToLong(Fault::startedAt).distinct().count() > 1;
         for (ClientSocket socket : player.sockets) {
             long attemptEndedAt = Math.min(Math.min(socket.welcomedAt, socket.closedAt), question.ruledAt);
             if (socket.openedAt > lastJoinStartedAt
@@ -66,6 +97,7 @@ enum Limit {
                             .anyMatch(fault -> fault.nodes().contains(socket.node)
                                     && fault.overlapsInterval(socket.openedAt, attemptEndedAt))) {
                 delayMicros += attemptEndedAt - socket.openedAt;
+                secondFailure |= socket.joinRedirected;
                 ownReconnect |= player.reconnectTimes.contains(socket.openedAt);
             }
         }
@@ -75,7 +107,7 @@ enum Limit {
             return delayMicros + 4 * roundTripMicros > player.room.settings.minAllowanceMicros();
         }
         return delayMicros > 0
-                && faults.stream().mapToLong(Fault::startedAt).distinct().count() > 1
+                && secondFailure
                 && delayMicros + 3 * roundTripMicros > player.room.settings.maxLinkDelayMicros();
     }
 }
