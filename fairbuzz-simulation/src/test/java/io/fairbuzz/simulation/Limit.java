@@ -12,12 +12,12 @@ enum Limit {
     FALLBACK_ENDPOINT_FAILED,
     /** The player's node failed again before it had recovered, so the client noticed the outage later than the primary. */
     GATEWAY_FAILED_TWICE,
-    /** The player's node was cut off from its clients, and had too few of them to notice. */
-    CLIENT_PARTITION_OF_FEW,
+    /** The player's node was cut off from its clients, and had no other connection. */
+    CLIENT_PARTITION_OF_ONE,
     /** The player's node was cut off from its clients, too briefly to notice. That time plus the link's delay exceeded the allowance. */
     BRIEF_CLIENT_PARTITION;
 
-    private static final int MIN_DETECTABLE_CONNECTION_COUNT = 4;
+    private static final int MIN_DETECTABLE_CONNECTION_COUNT = 2;
     private static final long DETECTION_MICROS = 2_500_000;
     private static final long RELINK_MICROS = 250_000;
 
@@ -28,7 +28,7 @@ enum Limit {
                             >= answer.question.requestedAt
                     && hadConnection(answer.player, fault)) {
                 if (fault.connectionCount() < MIN_DETECTABLE_CONNECTION_COUNT) {
-                    return CLIENT_PARTITION_OF_FEW;
+                    return CLIENT_PARTITION_OF_ONE;
                 }
                 long durationMicros = fault.getDurationMicros();
                 if (durationMicros < DETECTION_MICROS && durationMicros > computeSpareMicros(answer)) {

@@ -24,6 +24,7 @@ final class ConnectionProber {
     private long unansweredSince = NEVER;
 
     private boolean silenceExcused;
+    private long excusedStallMicros;
 
     ConnectionProber(long now) {
         lastFrameAt = now;
@@ -55,11 +56,21 @@ final class ConnectionProber {
         lastFrameAt = arrivedLatest;
         unansweredSince = NEVER;
         silenceExcused = false;
+        excusedStallMicros = 0;
     }
 
     /** Attributes the silence until the next frame to the service. */
     void excuseSilence() {
         silenceExcused = true;
+    }
+
+    void excuseStall(long micros) {
+        excusedStallMicros += micros;
+    }
+
+    /** Returns for how long the whole node has been stalled since this connection's last frame. */
+    long getExcusedStallMicros() {
+        return excusedStallMicros;
     }
 
     boolean isSilenceExcused() {

@@ -17,18 +17,26 @@ public final class IsolationDetector {
     static final long RESPONSIVE_MICROS = 1_000_000;
 
     private static final long PROOF_VALIDITY_MICROS = 100_000;
+
+    /** A single connection's silence may always be its own. */
+    private static final int MIN_CONNECTION_COUNT = 2;
+
+    /** A node with fewer connections needs all of them to be silent. */
     private static final int MIN_SILENT_COUNT = 4;
+
     private static final int MIN_SILENT_RATIO = 10;
 
     enum Verdict {
         CONNECTED,
         /** Idle connections must be probed to decide. */
         SUSPECTED,
+        /** No frame arrives although several are overdue. The time does not count against any player. */
+        STALLED,
         ISOLATED
     }
 
-    /** {@code overdueCount} counts the silent connections whose earlier round trips do not explain the silence. */
-    record Census(int silentCount, int overdueCount, int activeCount, int responsiveCount) {}
+    /** Omits connections that are away. A silent one is overdue if its earlier round trips do not explain the silence. */
+    record Census(int connectionCount, int silentCount, int overdueCount, int activeCount, int responsiveCount) {}
 
     private final Map<Long, Census> censusByGateway = new HashMap<>();
     private final Set<Long> gatewaysAskedToProbe = new HashSet<>();
@@ -36,9 +44,8 @@ public final class IsolationDetector {
     private long lastFrameAt = Long.MIN_VALUE;
     private boolean suspected;
 
-    /** Counts the connections that are not away. */
-    synchronized void countConnections(int change) {
-        connectionCount += change;
+    synchronized long getLastFrameAt() {
+        return lastFrameAt;
     }
 
     /** Records that a client's frame reached the node after {@code arrivedEarliest}. */
@@ -51,7 +58,7 @@ public final class IsolationDetector {
      * connections probed. An outage that begins just before a deadline is detected only after it.
      */
     synchronized boolean confirmReachable(long deadline) {
-        if (connectionCount < MIN_SILENT_COUNT || (!suspected && lastFrameAt >= deadline - PROOF_VALIDITY_MICROS)) {
+        if (connectionCount < MIN_CONNECTION_COUNT || (!suspected && lastFrameAt >= deadline - PROOF_VALIDITY_MICROS)) {
             return true;
         }
         gatewaysAskedToProbe.addAll(censusByGateway.keySet());
@@ -61,23 +68,30 @@ public final class IsolationDetector {
     /** Replaces the gateway's counts and returns the verdict for the whole process. */
     synchronized Verdict reportCensus(long gatewayId, Census census) {
         censusByGateway.put(gatewayId, census);
+        connectionCount = 0;
         int silentCount = 0;
         int overdueCount = 0;
         int activeCount = 0;
         int responsiveCount = 0;
         for (Census part : censusByGateway.values()) {
+            connectionCount += part.connectionCount();
             silentCount += part.silentCount();
             overdueCount += part.overdueCount();
             activeCount += part.activeCount();
             responsiveCount += part.responsiveCount();
         }
-        suspected = silentCount >= Math.max(MIN_SILENT_COUNT, MIN_SILENT_RATIO * activeCount);
+        int requiredCount = Math.clamp(connectionCount, MIN_CONNECTION_COUNT, MIN_SILENT_COUNT);
+        suspected = silentCount >= Math.max(requiredCount, MIN_SILENT_RATIO * activeCount);
         if (!suspected) {
             return gatewaysAskedToProbe.remove(gatewayId) ? Verdict.SUSPECTED : Verdict.CONNECTED;
         }
         // Slow links whose pings are in phase, as after a mass rejoin, are all silent once in each ping interval.
-        return overdueCount < MIN_SILENT_COUNT || silentCount < MIN_SILENT_RATIO * responsiveCount
-                ? Verdict.SUSPECTED
-                : Verdict.ISOLATED;
+        if (overdueCount < requiredCount) {
+            return Verdict.SUSPECTED;
+        }
+        if (silentCount >= MIN_SILENT_RATIO * responsiveCount) {
+            return Verdict.ISOLATED;
+        }
+        return activeCount == 0 ? Verdict.STALLED : Verdict.SUSPECTED;
     }
 }

@@ -37,6 +37,7 @@ final class LivenessMonitor {
 
     private IsolationDetector.Verdict verdict = IsolationDetector.Verdict.CONNECTED;
     private long scannedAt;
+    private long stallExcusedUntil = Long.MIN_VALUE;
 
     LivenessMonitor(GatewayContext context, IsolationDetector isolation) {
         this.context = context;
@@ -74,8 +75,18 @@ final class LivenessMonitor {
             scannedAt = now;
             sessions.removeIf(session -> !session.isOpen());
             verdict = isolation.reportCensus(context.gatewayId, countConnections(drainedAt));
+            if (verdict == IsolationDetector.Verdict.STALLED) {
+                excuseStall(now);
+            }
             checkConnections(now, drainedAt);
         }
+    }
+
+    private void excuseStall(long now) {
+        long startedAt = Math.max(isolation.getLastFrameAt(), now - IsolationDetector.RESPONSIVE_MICROS);
+        long since = Math.min(now, Math.max(startedAt, stallExcusedUntil));
+        sessions.forEach(session -> session.excuseStall(since, now));
+        stallExcusedUntil = now;
     }
 
     private void schedulePing(PlayerSession session, long dueAt) {
@@ -106,12 +117,14 @@ final class LivenessMonitor {
     }
 
     private IsolationDetector.Census countConnections(long drainedAt) {
+        int connectionCount = 0;
         int silentCount = 0;
         int overdueCount = 0;
         int activeCount = 0;
         int responsiveCount = 0;
         for (PlayerSession session : sessions) {
             if (session.isOpen() && !session.isAway()) {
+                connectionCount += session.isWelcomed() ? 1 : 0;
                 long idleMicros = drainedAt - session.prober.getLastFrameAt();
                 if (session.prober.getSilenceMicros(drainedAt) >= IsolationDetector.SILENCE_MICROS) {
                     silentCount++;
@@ -121,14 +134,14 @@ final class LivenessMonitor {
                 responsiveCount += idleMicros < IsolationDetector.RESPONSIVE_MICROS ? 1 : 0;
             }
         }
-        return new IsolationDetector.Census(silentCount, overdueCount, activeCount, responsiveCount);
+        return new IsolationDetector.Census(connectionCount, silentCount, overdueCount, activeCount, responsiveCount);
     }
 
     /** A silence that may be the node's own outage gets the whole reconnect grace. */
     private boolean isAwayTimeoutExpired(PlayerSession session, long drainedAt) {
         RoomSettings settings = session.room.getSettings();
         long silenceMicros = session.prober.getSilenceMicros(drainedAt);
-        long overdueMicros = silenceMicros - settings.maxLinkDelayMicros();
+        long overdueMicros = silenceMicros - session.prober.getExcusedStallMicros() - settings.maxLinkDelayMicros();
         return silenceMicros > LinkTimeouts.getReconnectGraceMicros(settings)
                 || (overdueMicros > 0
                         && !session.prober.isSilenceExcused()

@@ -155,7 +155,6 @@ public final class PlayerSession {
     void setAway(boolean away) {
         if (this.away != away) {
             this.away = away;
-            context.isolation.countConnections(away ? -1 : 1);
             room.link.sendMessage(new GatewayMessage.ReportAway(handle, away));
         }
     }
@@ -164,6 +163,14 @@ public final class PlayerSession {
         if (open) {
             replyOverdueAt = NEVER;
             prober.sendPing(connection, context);
+        }
+    }
+
+    /** Postpones the deadline, the lower bound and the away timeout by the time from {@code since} to {@code now}. */
+    void excuseStall(long since, long now) {
+        prober.excuseStall(now - since);
+        if (delivery != null) {
+            delivery.chargedFrom = Math.min(now, delivery.chargedFrom + now - since);
         }
     }
 

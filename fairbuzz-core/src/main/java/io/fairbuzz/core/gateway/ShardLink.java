@@ -54,16 +54,14 @@ final class ShardLink {
             locator.probeReplicas(lastReceivedAt);
         }
         sessions.put(session.handle, session);
-        context.isolation.countConnections(1);
+
         session.room.sessions.add(session);
         session.sendJoin(false);
     }
 
     void removeSession(PlayerSession session) {
         GatewayRoom room = session.room;
-        if (sessions.remove(session.handle) != null && !session.isAway()) {
-            context.isolation.countConnections(-1);
-        }
+        sessions.remove(session.handle);
         if (room.sessions.remove(session) && room.sessions.isEmpty()) {
             rooms.remove(room.roomId);
             context.openRooms.remove(room);

@@ -145,6 +145,43 @@ class FailoverTest {
     }
 
     @Test
+    void twoConnectionsSufficeToDetectAnIsolation() {
+        shard.joinPlayer(shard.gatewayA, "other").silent = true;
+        first.silent = true;
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(4500);
+        var hedge = shard.joinPlayer(shard.gatewayB, "first");
+        hedge.sendAnswer(first.prompt, 200);
+        shard.advanceMillis(100);
+
+        assertThat(hedge.frames).endsWith("receipt 200");
+    }
+
+    @Test
+    void briefOutageOfAllConnectionsIsNotChargedToThePlayers() {
+        var others = IntStream.range(0, 100)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
+                .toList();
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(1000);
+        others.forEach(connection -> connection.session.onDisplayed(1, shard.now - 1_000_000, shard.now));
+        first.silent = true;
+        others.forEach(connection -> connection.silent = true);
+        shard.advanceMillis(900);
+        for (TestConnection connection : others) {
+            connection.silent = false;
+            connection.session.onPong(connection.pingCount, shard.now, shard.now);
+        }
+        shard.advanceMillis(1800);
+        first.sendAnswer(200); // The delay is 3.5 s with the outage, and 2.6 s without it.
+        shard.advanceMillis(100);
+
+        assertThat(first.frames).endsWith("receipt 200");
+        assertThat(shard.getAnswer(1, "first").judged().evidence().pauseMillis())
+                .isBetween(700L, 1000L);
+    }
+
+    @Test
     void isolationIsReplayedToTheNextPrimary() {
         var others = IntStream.range(0, 5)
                 .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
