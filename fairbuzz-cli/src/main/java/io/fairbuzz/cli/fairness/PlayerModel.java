@@ -41,6 +41,8 @@ final class PlayerModel {
     private final long playerKey;
     private final PlayerLink link;
     private final DelayPredictor predictor;
+    private final long probePhaseMicros;
+    private long probePostponedUntil = -NEVER;
     private Response response = new Response(-NEVER);
     private long uplinkDueAt = -NEVER;
     private long downlinkDueAt = -NEVER;
@@ -60,16 +62,17 @@ final class PlayerModel {
         this.playerKey = playerKey;
         this.link = new PlayerLink(draws, playerKey);
         this.predictor = policy.predictor().get();
-        sendProbe();
-        long phaseMicros =
+        this.probePhaseMicros =
                 draws.createRandom(Draws.Purpose.SESSION, playerKey, 0).nextLong(policy.probeIntervalMicros());
-        events.scheduleAfter(phaseMicros, this::sendPeriodicProbe);
+        sendProbe();
+        events.scheduleAfter(probePhaseMicros, this::sendPeriodicProbe);
     }
 
     Response sendPrompt(int round) {
         Draws.RoundDraw draw = draws.drawRound(playerKey, round);
         Response current = new Response(events.getTimeMicros());
         response = current;
+        probePostponedUntil = current.promptSentAt + (policy.probeIntervalMicros() + probePhaseMicros) / 2;
         raiseAllowance();
         boolean passes = draw.noAnswer() || draw.reactionMicros() > question.windowMicros();
         current.reactionMicros = passes ? question.windowMicros() : draw.reactionMicros();
@@ -137,7 +140,12 @@ final class PlayerModel {
         return probeCount;
     }
 
+    /** As on the server, a prompt postpones the next probe. */
     private void sendPeriodicProbe() {
+        if (probePostponedUntil > events.getTimeMicros()) {
+            events.scheduleAt(probePostponedUntil, this::sendPeriodicProbe);
+            return;
+        }
         sendProbe();
         events.scheduleAfter(policy.probeIntervalMicros(), this::sendPeriodicProbe);
     }
