@@ -33,7 +33,10 @@ public final class LoadCommand implements Callable<Integer> {
     @Mixin
     private final WorkloadOptions options = new WorkloadOptions();
 
-    @Option(names = "--nodes", paramLabel = "N", description = "The size of the local cluster. Default: 3.")
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "The size of the local cluster. Default: 3, or what the open-file limit needs.")
     private @Nullable Integer nodeCount;
 
     @Option(names = "--base-port", paramLabel = "PORT", description = "The local cluster's first port. Default: any.")
@@ -66,9 +69,11 @@ public final class LoadCommand implements Callable<Integer> {
 
     /** Keeps the cluster's logs and data only if the run fails. */
     private Report runOnLocalCluster(OutputDirectory output) throws IOException, InterruptedException {
-        int size = Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT);
         int playerCount = Population.countPeakPlayers(output.workload());
         long minSize = Math.max(1, Math.ceilDiv(playerCount, WorkerSizing.getOpenFileLimit() * 9 / 10));
+        long defaultSize =
+                Math.max(DEFAULT_NODE_COUNT, Math.ceilDiv(playerCount, WorkerSizing.getOpenFileLimit() * 8 / 10));
+        int size = Objects.requireNonNullElse(nodeCount, (int) defaultSize);
         if (size < minSize) {
             throw new IllegalArgumentException("--nodes must be at least " + minSize + " for " + playerCount
                     + " players with a limit of " + WorkerSizing.getOpenFileLimit() + " open files, but is " + size);

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  */
 public final class EventLoopScheduler implements Scheduler {
     /** Timers that are due within one interval share a wake-up, which costs two system calls. */
-    private static final long WAKE_UP_INTERVAL_MICROS = 200;
+    private static final long WAKE_UP_INTERVAL_MICROS = 1000;
 
     private static final long NEVER = Long.MAX_VALUE;
 

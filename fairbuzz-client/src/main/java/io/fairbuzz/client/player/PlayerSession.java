@@ -115,6 +115,17 @@ public final class PlayerSession {
         return connections.getCurrentEndpoint();
     }
 
+    /** Returns whether the server needs nothing more from this session for any question so far. */
+    boolean isSettled() {
+        for (int index = 0; index < questions.size(); index++) {
+            Question state = questions.get(index);
+            if (state.isAwaitingReply() || (!state.replied && state.prompt.question() > lastRuledQuestion)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void handleSessionEnd(int closeCode) {
         disconnect();
         listener.onSessionEnd(closeCode);

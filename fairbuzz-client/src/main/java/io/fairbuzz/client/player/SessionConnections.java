@@ -21,6 +21,9 @@ final class SessionConnections {
     /** Covers the three round trips of a join on a 900 ms link. Multiplied by the number of pending joins. */
     private static final long JOIN_TIMEOUT_MICROS = 3_000_000;
 
+    /** With the most connections open and all overdue, a new one helps only if the client's address has changed. */
+    private static final long REPLACEMENT_DELAY_MICROS = 5_000_000;
+
     private final PlayerSession session;
     private final ClientMessage.Join join;
     private final Connector connector;
@@ -109,6 +112,10 @@ final class SessionConnections {
         preferredMicros = preferred == null ? 0 : scheduler.getTimeMicros();
     }
 
+    private boolean hasLivePreferredConnection() {
+        return preferred != null && scheduler.getTimeMicros() < preferred.overdueMicros;
+    }
+
     void closeOthers(@Nullable Entry retained, int closeCode) {
         failedHedgeCount = 0;
         for (int index = entries.size() - 1; index >= 0; index--) {
@@ -146,7 +153,9 @@ final class SessionConnections {
         for (int index = 0; index < entries.size(); index++) {
             dueMicros = Math.max(dueMicros, entries.get(index).overdueMicros);
         }
-        return dueMicros;
+        return entries.size() < PlayerProtocol.MAX_CONNECTIONS_PER_SESSION
+                ? dueMicros
+                : dueMicros + REPLACEMENT_DELAY_MICROS;
     }
 
     /** Keeps an earlier timer, so that a frame, which postpones the deadline, costs no timer operation. */
@@ -245,6 +254,9 @@ final class SessionConnections {
                 if (this == preferred && scheduler.getTimeMicros() - preferredMicros >= OVERDUE_MICROS) {
                     preferred = null;
                     closeOthers(this, CloseCodes.GOING_AWAY);
+                } else if (entries.size() > 1 && !hasLivePreferredConnection() && session.isSettled()) {
+                    // Each connection costs the server pings, so surplus ones prolong the overload that caused them.
+                    setPreferredConnection(this);
                 }
             } else if (message instanceof ServerMessage.Welcome welcome) {
                 welcomed = true;

@@ -130,6 +130,20 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     }
 
     @Test
+    void closesAHedgeWhenTheFirstConnectionRecoversAndNoReplyIsPending() {
+        submitAnswer();
+        advanceMillis(1500);
+        connections.get(1).completeJoin();
+        first.listener.onMessage(new ServerMessage.Ping(8, 2000));
+        assertThat(listOpenEndpoints()).containsExactly("a", "b");
+        first.listener.onMessage(new ServerMessage.Receipt(1, 250_000));
+        first.listener.onMessage(new ServerMessage.Ping(9, 2000));
+        advanceMillis(2000);
+        first.listener.onMessage(new ServerMessage.Ping(10, 2000));
+        assertThat(listOpenEndpoints()).containsExactly("a");
+    }
+
+    @Test
     void keepsTryingWithAtMostThreeConnections() {
         for (int second = 0; second < 60; second++) {
             advanceMillis(1000);
@@ -138,7 +152,7 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
                     .contains("a")
                     .doesNotHaveDuplicates();
         }
-        assertThat(connections).hasSizeGreaterThan(5);
+        assertThat(connections).hasSizeGreaterThan(4);
     }
 
     @Test

@@ -62,10 +62,11 @@ final class WarmUpServer implements AutoCloseable {
     /** A room's ID, and the token of each of its players, is its index. */
     private final List<Room> rooms = new ArrayList<>();
 
+    private final Channel listener;
     private final String authority;
 
     WarmUpServer() throws InterruptedException {
-        Channel listener = new ServerBootstrap()
+        listener = new ServerBootstrap()
                 .group(eventLoop)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<>() {
@@ -92,6 +93,7 @@ final class WarmUpServer implements AutoCloseable {
 
     @Override
     public void close() {
+        listener.close().awaitUninterruptibly();
         eventLoop.shutdownGracefully(0, 10, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 

@@ -49,7 +49,7 @@ public record Report(ObjectNode json) {
         return new Report(json);
     }
 
-    /** Returns whether the run had no violation, no wrong winner and no eligible answer refused. */
+    /** Returns whether the run had no violation, no wrong winner, and no eligible or inconclusive refusal. */
     public boolean hasPassed() {
         return json.path("passed").asBoolean();
     }
@@ -76,6 +76,9 @@ public record Report(ObjectNode json) {
         lines.add(formatFields("server_cpu_us_per_answer", "server_cores", "server_rss_mb"));
         if (!json.path("latencies_valid").asBoolean()) {
             lines.add("The latencies are invalid: the generator's own p99 lag exceeds 10 ms.");
+        }
+        if (json.path("refused_after_generator_lag").asLong() > 0) {
+            lines.add("Inconclusive: answers were refused after the generator itself delayed them. It needs more CPU.");
         }
         json.path("examples")
                 .forEachEntry(

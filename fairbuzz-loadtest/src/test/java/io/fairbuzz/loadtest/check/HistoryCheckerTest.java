@@ -129,6 +129,7 @@ class HistoryCheckerTest {
         Findings findings = checkHistory("");
         assertThat(findings.sumCounts(Counter.ELIGIBLE_REFUSED)).isEqualTo(expectedCount);
         assertThat(findings.sumCounts(Counter.REFUSED_AFTER_GENERATOR_LAG)).isEqualTo(1 - expectedCount);
+        assertThat(findings.hasFailure()).isTrue();
     }
 
     @Test
