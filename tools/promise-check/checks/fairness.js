@@ -12,7 +12,10 @@ const SCHEDULING_MARGIN_MS = 100;
 /** Far above the 20 ms of a fiber link, and below every long pause. */
 const MAX_FIBER_ESTIMATE_MS = 600;
 /** A slower reply, which a stall of the checker causes, is a real delay spike to the server. */
-const MAX_FIBER_REPLY_MS = 60;
+const MAX_FIBER_REPLY_MS = 35;
+const IDLE_DETECTION_MS = 2500;
+/** With a ping every 2 s, more connections than this have 4 pings overdue within the shortest injected outage. */
+const MAX_IDLE_CONNECTION_COUNT = 15;
 
 /** @param {Model} model @param {Round} round */
 function getFaultClass(model, { requestedAt, rulingSeenAt }) {
@@ -41,15 +44,18 @@ function expectPlannedAnswers(model, expect, faultClass) {
       if (changedSession(model, turn)) continue;
       const isRanked = turn.entry?.reaction_us === plan.reactionUs;
       if (!isRanked && plan.downlinkMs + plan.uplinkMs + lagMs > settings.min_allowance_ms) excusedCount++;
-      else if (!isRanked && wasCutOffAlone(model, turn)) undetectableCount++;
+      else if (!isRanked && hadUndetectableOutage(model, turn)) undetectableCount++;
       else expect(isRanked, () => describeLostAnswer(turn));
     }
   }
-  return `${rounds.length} rulings; lost: ${excusedCount} to checker lag, ${undetectableCount} as a cut-off node's only connection`;
+  return `${rounds.length} rulings; lost: ${excusedCount} to checker lag, ${undetectableCount} to undetectable outages`;
 }
 
-/** A node cannot tell its own outage from the failure of its only connection. @param {Model} model @param {Turn} turn */
-function wasCutOffAlone(model, { round, playerId }) {
+/**
+ * docs/guarantees.md exempts a client partition of a node with one connection, and a brief one of a nearly idle node.
+ * @param {Model} model @param {Turn} turn
+ */
+function hadUndetectableOutage(model, { round, playerId }) {
   return model.outages.some((outage) => {
     if (outage.cause !== 'client_partition' || !overlapsInterval(outage, round.requestedAt, round.rulingSeenAt))
       return false;
@@ -59,7 +65,11 @@ function wasCutOffAlone(model, { round, playerId }) {
         frames.some(({ frame, at }) => frame.type === 'welcome' && at < outage.startAt) &&
         (close?.at ?? Infinity) > outage.startAt,
     );
-    return connections.length === 1 && connections[0].roomId === round.roomId && connections[0].playerId === playerId;
+    const maxCount = outage.at - outage.startAt <= IDLE_DETECTION_MS ? MAX_IDLE_CONNECTION_COUNT : 1;
+    const isAffected = connections.some(
+      (connection) => connection.roomId === round.roomId && connection.playerId === playerId,
+    );
+    return isAffected && connections.length <= maxCount;
   });
 }
 

@@ -121,10 +121,10 @@ test('a stall of the checker excuses a lost answer only if it exhausts the allow
   }
 });
 
-test('a client partition excuses a lost answer only on a node with one connection', () => {
+test('a long client partition excuses a lost answer only on a node with one connection', () => {
   const events = [
     ...createHistory(),
-    { kind: 'outage', startAt: 3020, at: 3700, nodeId: 'n1', cause: 'client_partition' },
+    { kind: 'outage', startAt: 3020, at: 5600, nodeId: 'n1', cause: 'client_partition' },
   ];
   findRuling(events, 3).ranking.shift();
   assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), 'FAIL');
