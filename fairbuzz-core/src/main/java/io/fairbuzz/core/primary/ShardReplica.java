@@ -106,6 +106,10 @@ public final class ShardReplica {
         return state.getArchive().continueWrites() ? 0 : intervalMicros;
     }
 
+    public boolean isLeading() {
+        return primary != null;
+    }
+
     public ShardState getState() {
         return state;
     }

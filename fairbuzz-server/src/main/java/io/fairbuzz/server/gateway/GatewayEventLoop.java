@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     /** The smallest batch of any JDK selector (kqueue), less the selector's own wake-up event. */
     private static final int NIO_MAX_EVENT_COUNT = 255;
+
+    /** In a burst an idle loop sleeps for this long, because one wake-up for each answer costs more than reading it. */
+    private static final long BURST_POLL_INTERVAL_NANOS = 1_500_000;
 
     private static final long JOIN_SLICE_MICROS = 1_000;
 
@@ -117,8 +121,11 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
             }
             // A write may notify the service, which needs another iteration to act on it.
             boolean hasWritten = writeScheduler.writeSlice();
-            drainTracker.setBlockingAllowed(
-                    intervalMicros > 0 && !hasWritten && dueTimeouts.isEmpty() && pendingJoins.isEmpty());
+            boolean idle = intervalMicros > 0 && !hasWritten && dueTimeouts.isEmpty() && pendingJoins.isEmpty();
+            if (idle && writeScheduler.hasBacklog() && !hasTasks()) {
+                LockSupport.parkNanos(BURST_POLL_INTERVAL_NANOS);
+            }
+            drainTracker.setBlockingAllowed(idle);
             int eventCount = super.runIo();
             drainTracker.completeIteration();
             return eventCount;

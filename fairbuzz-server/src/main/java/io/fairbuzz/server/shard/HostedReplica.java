@@ -31,6 +31,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
             ReplicationService replication,
             LinkRouter router,
             ShardMetrics metrics,
+            FollowerThrottle followerThrottle,
             BooleanSupplier acceptingPlayers) {}
 
     final ShardThread thread;
@@ -86,7 +87,13 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
     public void apply(long index, long term, byte[] data) {
         ReplicatedLog log = startedLog.getNow(null);
         boolean replayed = log == null || log.isRecovering();
-        thread.execute(() -> replica.applyEntry(term, data, replayed));
+        long receivedAtNanos = System.nanoTime();
+        thread.execute(() -> {
+            if (!replayed && !replica.isLeading()) {
+                services.followerThrottle().waitUntilQuiet(receivedAtNanos);
+            }
+            replica.applyEntry(term, data, replayed);
+        });
     }
 
     @Override
@@ -157,6 +164,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
     @Override
     public void observeRuling(CloseEvidence evidence, long waitMicros) {
         services.metrics().recordRuling(evidence, waitMicros);
+        services.followerThrottle().recordRuling(activity.seatCount());
     }
 
     @Override
