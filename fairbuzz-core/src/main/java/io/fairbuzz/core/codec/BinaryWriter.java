@@ -44,7 +44,11 @@ public final class BinaryWriter {
     }
 
     public BinaryWriter writeBytes(byte[] value) {
-        writeNumber(value.length);
+        return writeNumber(value.length).appendBytes(value);
+    }
+
+    /** Writes {@code value} without its length. */
+    public BinaryWriter appendBytes(byte[] value) {
         ensureCapacity(value.length);
         System.arraycopy(value, 0, bytes, size, value.length);
         size += value.length;

@@ -1,54 +1,67 @@
 package io.fairbuzz.core.log;
 
+import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
-import io.fairbuzz.core.model.JudgedAnswer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The participants with a bound answer, encoded in one array. Ranking a large room from scattered objects is limited
- * by cache misses; this array and the primitive sort keys stay in the cache (journal/large-rooms.md).
+ * The participants with a bound answer, by index of arrival, encoded in one array. Ranking a large room from scattered
+ * objects is limited by cache misses; this array and the primitive sort keys stay in the cache (journal/large-rooms.md).
  */
 final class AnswerBuffer {
+    /** Stands for the reaction time of a refused answer. It exceeds every answer window. */
+    static final int REFUSED = Integer.MAX_VALUE;
+
+    /** For each answer, its part of the digest's input and then the participant. */
     private final BinaryWriter encoded = new BinaryWriter();
-    private final Map<String, Integer> offsetsByPlayer = new HashMap<>();
 
-    /** For each answer: its reaction time, or {@link Integer#MAX_VALUE} if it is refused, above its 32-bit offset. */
-    private long[] sortKeys = new long[16];
+    private final Map<String, Integer> indexesByPlayer = new HashMap<>();
+    private int[] offsets = new int[16];
+    private int[] reactionsMicros = new int[16];
 
-    /** An accepted reaction time is within the answer window, and so fits in 31 bits. */
-    void addParticipant(Participant participant, JudgedAnswer judged) {
+    void addParticipant(Participant participant, int reactionMicros, byte[] digestInput) {
         int index = getCount();
-        if (index == sortKeys.length) {
-            sortKeys = Arrays.copyOf(sortKeys, 2 * index);
+        if (index == offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * index);
+            reactionsMicros = Arrays.copyOf(reactionsMicros, 2 * index);
         }
-        long order = judged.refusal() == null ? Math.toIntExact(judged.answer().reactionMicros()) : Integer.MAX_VALUE;
-        sortKeys[index] = (order << Integer.SIZE) | encoded.getSize();
-        offsetsByPlayer.put(participant.playerId(), encoded.getSize());
-        participant.write(encoded);
+        offsets[index] = encoded.getSize();
+        reactionsMicros[index] = reactionMicros;
+        indexesByPlayer.put(participant.playerId(), index);
+        encoded.writeBytes(digestInput).writeValue(participant);
     }
 
     int getCount() {
-        return offsetsByPlayer.size();
+        return indexesByPlayer.size();
     }
 
-    @Nullable
-    Participant findParticipant(String playerId) {
-        Integer offset = offsetsByPlayer.get(playerId);
-        return offset == null ? null : Participant.read(encoded.createReader(offset));
+    /** Returns -1 if the player has no answer. */
+    int findIndex(String playerId) {
+        return indexesByPlayer.getOrDefault(playerId, -1);
     }
 
-    /** Returns the accepted answers by reaction time, and then the refused ones. */
-    List<Participant> listByReactionTime() {
-        Arrays.sort(sortKeys, 0, getCount());
-        List<Participant> participants = new ArrayList<>(getCount());
-        for (int index = 0; index < getCount(); index++) {
-            participants.add(Participant.read(encoded.createReader((int) sortKeys[index])));
-        }
-        return participants;
+    int getReactionMicros(int index) {
+        return reactionsMicros[index];
+    }
+
+    byte[] readDigestInput(int index) {
+        return encoded.createReader(offsets[index]).readBytes();
+    }
+
+    Participant readParticipant(int index) {
+        BinaryReader reader = encoded.createReader(offsets[index]);
+        reader.readBytes();
+        return Participant.read(reader);
+    }
+
+    int[] sortIndexesByReactionTime() {
+        long[] keys = new long[getCount()];
+        Arrays.setAll(keys, index -> ((long) reactionsMicros[index] << Integer.SIZE) | index);
+        Arrays.sort(keys);
+        int[] indexes = new int[keys.length];
+        Arrays.setAll(indexes, position -> (int) keys[position]);
+        return indexes;
     }
 }

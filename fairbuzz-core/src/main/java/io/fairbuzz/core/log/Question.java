@@ -82,14 +82,16 @@ public final class Question implements Encodable {
         return participant != null && participant.isUndecided();
     }
 
-    /** Returns whether an accepted {@code answer} may win and lower the cutoff. */
-    public boolean isQualifying(Answer answer) {
-        return correctChoices == null || correctChoices.contains(answer.choice());
+    /** Returns whether the choice is correct, or null if the question has no correct choices. */
+    @Nullable
+    Boolean checkChoice(Answer answer) {
+        return correctChoices == null ? null : Boolean.valueOf(correctChoices.contains(answer.choice()));
     }
 
     public @Nullable Participant findParticipant(String playerId) {
         Participant participant = unanswered.get(playerId);
-        return participant != null ? participant : answered.findParticipant(playerId);
+        int index = participant == null ? answered.findIndex(playerId) : -1;
+        return index < 0 ? participant : answered.readParticipant(index);
     }
 
     public int getNumber() {
@@ -113,9 +115,19 @@ public final class Question implements Encodable {
         return cutoffMicros;
     }
 
-    /** Returns a new list that starts with the accepted answers, by reaction time. */
-    List<Participant> listParticipants() {
-        List<Participant> participants = answered.listByReactionTime();
+    AnswerBuffer getAnswers() {
+        return answered;
+    }
+
+    List<Participant> listUnanswered() {
+        return List.copyOf(unanswered.values());
+    }
+
+    private List<Participant> listParticipants() {
+        List<Participant> participants = new ArrayList<>();
+        for (int index = 0; index < answered.getCount(); index++) {
+            participants.add(answered.readParticipant(index));
+        }
         participants.addAll(unanswered.values());
         return participants;
     }
@@ -139,9 +151,13 @@ public final class Question implements Encodable {
         if (judged == null) {
             return;
         }
-        answered.addParticipant(participant, judged);
+        Boolean correct = checkChoice(judged.answer());
+        answered.addParticipant(
+                participant,
+                judged.refusal() == null ? Math.toIntExact(judged.answer().reactionMicros()) : AnswerBuffer.REFUSED,
+                DigestInput.encodeEntry(participant.playerId(), judged, correct));
         QuestionSettings.CloseAfter closeAfter = settings.closeAfter();
-        if (closeAfter != null && judged.refusal() == null && isQualifying(judged.answer())) {
+        if (closeAfter != null && judged.refusal() == null && !Boolean.FALSE.equals(correct)) {
             fastestReactions.add(judged.answer().reactionMicros());
             if (fastestReactions.size() > closeAfter.answerCount()) {
                 fastestReactions.remove();

@@ -47,7 +47,7 @@ public final class ShardState {
 
     /** Applies a committed record and returns whether it took effect. */
     public boolean applyRecord(LogRecord record) {
-        return applyRecord(record, Ranking::rankAnswers);
+        return applyRecord(record, Ranking::new);
     }
 
     /** Like {@link #applyRecord(LogRecord)}. Through {@code ranker}, the primary supplies the ranking that it has computed already. */
@@ -196,7 +196,7 @@ public final class ShardState {
             return false;
         }
         Ranking ranking = ranker.apply(room.getId(), question);
-        RulingSummary summary = ranking.shared().summary();
+        RulingSummary summary = ranking.getShared().summary();
         if (!summary.digest().equals(ruling.digest()) || summary.cutoffMicros() != ruling.cutoffMicros()) {
             throw new IllegalStateException("this replica computed " + summary + ", but the log holds " + ruling);
         }
@@ -205,8 +205,8 @@ public final class ShardState {
                         summary,
                         ruling.evidence(),
                         question.getSettings().bodyHash(),
-                        ranking.results().size()),
-                ranking.results(),
+                        ranking.getResults().size()),
+                ranking.getResults(),
                 ++rulingCount);
         room.openQuestion = null;
         room.header = new RoomHeader(room.getSettings(), ruling.question());

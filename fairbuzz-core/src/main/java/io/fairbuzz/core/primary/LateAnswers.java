@@ -4,7 +4,6 @@ import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.log.LogRecord;
-import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.Durations;
@@ -13,7 +12,6 @@ import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
-import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.core.timing.ReactionBounds;
 import java.util.List;
 import java.util.Objects;
@@ -22,17 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Replies to a room's answers for closed questions, from the frozen record, and logs a first late answer as evidence. */
 final class LateAnswers {
     /** What an answer to a question had to beat. */
-    record WinCondition(int question, QuestionSettings settings, long winnerReactionMicros) {
-        static WinCondition of(QuestionSettings settings, Ranking ranking) {
-            RulingSummary summary = ranking.shared().summary();
-            long reactionMicros = ranking.results().stream()
-                    .filter(result -> result.playerId().equals(summary.winner()))
-                    .mapToLong(result -> result.toOutcome().reactionMicros())
-                    .findFirst()
-                    .orElse(Long.MAX_VALUE);
-            return new WinCondition(summary.question(), settings, reactionMicros);
-        }
-    }
+    record WinCondition(int question, QuestionSettings settings, long winnerReactionMicros) {}
 
     private final PrimaryContext context;
     private final String roomId;

@@ -14,10 +14,8 @@ import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.timing.ReactionBounds;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -205,7 +203,7 @@ final class Round {
 
     private void proposeRuling(long now) {
         closed = true;
-        Ranking ranking = Ranking.rankAnswers(room.id, decided);
+        Ranking ranking = new Ranking(room.id, decided);
         context.proposedRankings.put(room.id, ranking);
         CloseEvidence evidence = new CloseEvidence(
                 findCloseReason(),
@@ -219,12 +217,13 @@ final class Round {
                         getNumber(),
                         decided.getAnswerCount(),
                         decided.getCutoffMicros(),
-                        ranking.shared().summary().digest(),
+                        ranking.getShared().summary().digest(),
                         evidence),
                 () -> {
                     context.environment.observeRuling(evidence, context.readClock() - lastResponseAt);
                     sendRulings(ranking);
-                    room.endRound(LateAnswers.WinCondition.of(decided.getSettings(), ranking));
+                    room.endRound(new LateAnswers.WinCondition(
+                            getNumber(), decided.getSettings(), ranking.getWinnerReactionMicros()));
                 });
         context.pipeline.expediteCommit();
     }
@@ -240,13 +239,10 @@ final class Round {
 
     private void sendRulings(Ranking ranking) {
         FanOut<PrimaryMessage.RulingRecipient> fanOut =
-                new FanOut<>(recipients -> new PrimaryMessage.Ruling(ranking.shared(), recipients));
-        // Players are visited in join order, which is close to their order in memory.
-        Map<String, PlayerOutcome> outcomes =
-                HashMap.newHashMap(ranking.results().size());
-        ranking.results().forEach(result -> outcomes.put(result.playerId(), result.toOutcome()));
+                new FanOut<>(recipients -> new PrimaryMessage.Ruling(ranking.getShared(), recipients));
+
         for (Player player : room.players.values()) {
-            PlayerOutcome outcome = outcomes.get(player.id);
+            PlayerOutcome outcome = ranking.findOutcome(player.id);
             if (outcome == null) {
                 continue;
             }

@@ -52,13 +52,13 @@ class ShardStateTest {
 
     static Ranking closeQuestion(ShardState state) {
         var question = state.findOpenQuestion(ROOM, 1);
-        var ranking = Ranking.rankAnswers(ROOM, question);
+        var ranking = new Ranking(ROOM, question);
         assertThat(state.applyRecord(new LogRecord.Ruling(
                         ROOM,
                         1,
                         question.getAnswerCount(),
                         question.getCutoffMicros(),
-                        ranking.shared().summary().digest(),
+                        ranking.getShared().summary().digest(),
                         CLOSE)))
                 .isTrue();
         return ranking;
@@ -82,13 +82,15 @@ class ShardStateTest {
         beforeSnapshot.saveLiveState();
         var shuffled = new ShardState(beforeSnapshot.getArchive());
         answers.subList(playerCount / 2, playerCount).forEach(shuffled::applyRecord);
-        assertThat(closeQuestion(shuffled)).isEqualTo(expected);
+        var actual = closeQuestion(shuffled);
+        assertThat(actual.getShared()).isEqualTo(expected.getShared());
+        assertThat(actual.getResults()).isEqualTo(expected.getResults());
 
         var archive = new Archive(new MemoryStore());
         assertThat(archive.importValues(shuffled.getArchive().exportValues(new byte[0])))
                 .isOne();
         var header = archive.findRuling(ROOM, 1);
-        var entries = expected.results().stream()
+        var entries = expected.getResults().stream()
                 .filter(result -> result.rank() > 0)
                 .map(PlayerResult::toRankingEntry)
                 .toList();
@@ -99,11 +101,29 @@ class ShardStateTest {
         int offset = random.nextInt(playerCount + 1);
         assertThat(archive.readRanking(header, offset, 150))
                 .isEqualTo(entries.stream().skip(offset).limit(150).toList());
-        assertThat(archive.readFeedEntry(1)).isEqualTo(expected.shared().summary());
+        assertThat(archive.readFeedEntry(1)).isEqualTo(expected.getShared().summary());
         assertThat(archive.findResult(header, "unknown")).isNull();
-        expected.results()
+        expected.getResults()
                 .forEach(result -> assertThat(archive.findResult(header, result.playerId()))
                         .isEqualTo(result));
+    }
+
+    @Test
+    void largeRankingReadsTheSameWhileItIsStoredInSteps() {
+        var state = openQuestion(10_000);
+        for (int index = 0; index < 10_000; index++) {
+            state.applyRecord(createAnswer(index, index % 30, "a"));
+        }
+        var expected = closeQuestion(state).getResults();
+        var entries = expected.stream().map(PlayerResult::toRankingEntry).toList();
+        var archive = state.getArchive();
+        var header = archive.findRuling(ROOM, 1);
+        assertThat(archive.continueWrites()).isTrue();
+        assertThat(archive.readRanking(header, 0, 10_000)).isEqualTo(entries);
+        state.saveLiveState();
+        assertThat(archive.continueWrites()).isFalse();
+        assertThat(archive.readRanking(header, 0, 10_000)).isEqualTo(entries);
+        assertThat(archive.findResult(header, expected.getLast().playerId())).isEqualTo(expected.getLast());
     }
 
     @Test
@@ -114,7 +134,7 @@ class ShardStateTest {
         for (int index = 0; index < reactions.length; index++) {
             state.applyRecord(createAnswer(index + 1, reactions[index], "a"));
         }
-        var summary = closeQuestion(state).shared().summary();
+        var summary = closeQuestion(state).getShared().summary();
         assertThat(summary).isEqualTo(new RulingSummary(ROOM, 1, 60, "p1", 5, summary.digest()));
     }
 
@@ -129,7 +149,7 @@ class ShardStateTest {
         assertThat(state.applyRecord(createAnswer(1, 5, "a"))).isFalse();
         assertThat(state.applyRecord(new LogRecord.Ruling(ROOM, 1, 1, 100, "00", CLOSE)))
                 .isFalse();
-        assertThat(ranking.shared().top())
+        assertThat(ranking.getShared().top())
                 .extracting(RankingEntry::reactionMicros)
                 .containsExactly(20L);
         assertThat(state.getRulingCount()).isOne();
