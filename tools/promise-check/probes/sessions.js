@@ -48,14 +48,14 @@ export const SESSION_PROBES = {
     assert.equal(await reloaded.requestReply(createAnswer(prompt, elapsed_us + 1_000_000)), 'receipt');
   },
 
-  async 'a session keeps 3 connections, and a fourth ends the oldest without 4003'(host) {
+  async 'a session keeps 3 connections, and a fourth ends the oldest with 4002'(host) {
     const game = await Game.create(host);
     const clients = await game.joinPlayers('a', 'a', 'a');
     await game.openQuestion();
     await Promise.all(clients.map((client) => client.readFrame('prompt')));
     clients.push(await game.joinPlayer('a'));
     await waitUntil(() => clients.some(({ closeCode }) => closeCode), 'the end of one connection', 10_000);
-    assert.match(`${clients.map(({ closeCode }) => closeCode)}`, /^400[24],0,0,0$/);
+    assert.equal(clients.map(({ closeCode }) => closeCode).join(), '4002,0,0,0');
   },
 
   async 'only close code 1000 on the last connection gives up the seat'(host) {

@@ -154,9 +154,9 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
     public void close(DisconnectReason reason) {
         int code = switch (reason) {
             case UNKNOWN_ROOM -> CloseCodes.INVALID_TOKEN;
-            case PRIMARY_UNREACHABLE, IDLE_TIMEOUT -> CloseCodes.TRY_NEXT_ENDPOINT;
+            case PRIMARY_UNREACHABLE, IDLE_TIMEOUT, TOO_MANY_CONNECTIONS -> CloseCodes.TRY_NEXT_ENDPOINT;
             case SESSION_REPLACED -> CloseCodes.REPLACED;
-            case TOO_MANY_CONNECTIONS, TOO_MANY_ANSWERS -> CloseCodes.POLICY_VIOLATION;
+            case TOO_MANY_ANSWERS -> CloseCodes.POLICY_VIOLATION;
         };
         channel.close(code, getWireName(reason));
     }
