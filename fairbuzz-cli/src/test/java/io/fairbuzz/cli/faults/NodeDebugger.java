@@ -31,8 +31,8 @@ final class NodeDebugger {
         machine = connector.attach(arguments);
     }
 
-    /** Suspends the next thread that enters the method, whose class must be loaded. */
-    void setBreakpoint(String className, String methodName) {
+    /** Once enabled, the result suspends the next thread that enters the method, whose class must be loaded. */
+    BreakpointRequest createBreakpoint(String className, String methodName) {
         List<Method> methods = machine.classesByName(className).stream()
                 .flatMap(type -> type.methodsByName(methodName).stream())
                 .toList();
@@ -43,7 +43,7 @@ final class NodeDebugger {
                 .createBreakpointRequest(methods.getFirst().location());
         request.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
         request.addCountFilter(1);
-        request.enable();
+        return request;
     }
 
     /** Waits for a breakpoint. {@link EventSet#resume} on the result lets its thread continue. */

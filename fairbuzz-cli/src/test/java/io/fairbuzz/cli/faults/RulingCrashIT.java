@@ -3,6 +3,7 @@ package io.fairbuzz.cli.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.jdi.event.EventSet;
+import com.sun.jdi.request.BreakpointRequest;
 import io.fairbuzz.cli.demo.PlayerHistory;
 import io.fairbuzz.cli.demo.ScriptedQuestion;
 import io.fairbuzz.cli.demo.SimulatedRoom;
@@ -44,8 +45,11 @@ class RulingCrashIT extends FaultFixture {
 
     @Test
     void survivesCrashWithTheRulingOnTheLeaderOnly() throws Exception {
+        // Resolved in advance, because the isolated leader steps down after 1.5 s.
+        BreakpointRequest afterSync =
+                debugger.createBreakpoint("com.alipay.sofa.jraft.core.NodeImpl$LeaderStableClosure", "run");
         EventSet proposal = isolatePrimaryAt("proposeRuling");
-        debugger.setBreakpoint("com.alipay.sofa.jraft.core.NodeImpl$LeaderStableClosure", "run");
+        afterSync.enable();
         proposal.resume();
         debugger.awaitBreakpoint().resume();
         // Long enough for a premature frame to reach the primary's own players, and shorter than an election.
@@ -75,7 +79,7 @@ class RulingCrashIT extends FaultFixture {
 
     /** Plays a question until the primary enters the method of {@link #ROUND_CLASS}, then blocks its peer traffic. */
     private EventSet isolatePrimaryAt(String methodName) throws Exception {
-        debugger.setBreakpoint(ROUND_CLASS, methodName);
+        debugger.createBreakpoint(ROUND_CLASS, methodName).enable();
         question = openQuestion(room);
         EventSet breakpoint = debugger.awaitBreakpoint();
         network.isolateNode(primary);
