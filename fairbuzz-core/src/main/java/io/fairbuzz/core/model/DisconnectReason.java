@@ -10,7 +10,7 @@ public enum DisconnectReason {
     IDLE_TIMEOUT,
     /** A newer session holds the seat (4003). */
     SESSION_REPLACED,
-    /** This is the oldest of more than 3 connections of one session (4004). */
+    /** This is the oldest of more than 3 connections of one session (4002). */
     TOO_MANY_CONNECTIONS,
     /** Too many distinct answers await a reply (4004). */
     TOO_MANY_ANSWERS
