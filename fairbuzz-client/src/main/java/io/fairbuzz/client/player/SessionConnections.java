@@ -5,6 +5,7 @@ import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ final class SessionConnections {
     /** Covers the three round trips of a join on a 900 ms link. Multiplied by the number of pending joins. */
     private static final long JOIN_TIMEOUT_MICROS = 3_000_000;
 
-    /** With the most connections open and all overdue, a new one helps only if the client's address has changed. */
+    /** With the most connections open, one must have been overdue for this long before it is replaced. */
     private static final long REPLACEMENT_DELAY_MICROS = 5_000_000;
 
     private final PlayerSession session;
@@ -81,10 +82,13 @@ final class SessionConnections {
             return;
         }
         if (entries.size() == PlayerProtocol.MAX_CONNECTIONS_PER_SESSION) {
+            // The last connection that has joined is kept.
+            boolean severalJoined =
+                    entries.stream().filter(entry -> entry.welcomed).count() > 1;
             entries.stream()
-                    .filter(entry -> !entry.welcomed)
-                    .findFirst()
-                    .orElse(entries.getFirst())
+                    .filter(entry -> severalJoined || !entry.welcomed)
+                    .min(Comparator.comparingLong(entry -> entry.overdueMicros))
+                    .orElseThrow()
                     .close(CloseCodes.GOING_AWAY);
         }
         Entry entry = new Entry(selectEndpoint());
@@ -150,12 +154,14 @@ final class SessionConnections {
     /** Another connection is due when the backoff has ended and every connection is overdue. */
     private long computeNextConnectMicros() {
         long dueMicros = reconnectMicros;
+        long firstOverdueMicros = NEVER;
         for (int index = 0; index < entries.size(); index++) {
             dueMicros = Math.max(dueMicros, entries.get(index).overdueMicros);
+            firstOverdueMicros = Math.min(firstOverdueMicros, entries.get(index).overdueMicros);
         }
         return entries.size() < PlayerProtocol.MAX_CONNECTIONS_PER_SESSION
                 ? dueMicros
-                : dueMicros + REPLACEMENT_DELAY_MICROS;
+                : Math.max(dueMicros, firstOverdueMicros + REPLACEMENT_DELAY_MICROS);
     }
 
     /** Keeps an earlier timer, so that a frame, which postpones the deadline, costs no timer operation. */

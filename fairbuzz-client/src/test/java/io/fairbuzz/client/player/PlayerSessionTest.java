@@ -144,6 +144,16 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     }
 
     @Test
+    void replacesTheLongestDeadConnectionWithoutDelay() {
+        for (int failure = 0; failure < 2; failure++) {
+            advanceMillis(3000);
+            connections.getLast().completeJoin();
+        }
+        advanceMillis(3000);
+        assertThat(listOpenEndpoints()).containsExactly("b", "c", "a");
+    }
+
+    @Test
     void keepsTryingWithAtMostThreeConnections() {
         for (int second = 0; second < 60; second++) {
             advanceMillis(1000);
