@@ -96,12 +96,17 @@ final class FaultInjector {
     }
 
     private void recordFault(Fault.Kind kind, List<Node> nodes, long endAt) {
-        long connectionCount = nodes.stream()
+        List<PlayerLink> links = nodes.stream()
                 .filter(Node::isRunning)
                 .flatMap(node -> node.process.sockets.stream())
                 .filter(socket -> socket.client.isResponsive())
-                .count();
-        faults.add(new Fault(kind, nodes, simulator.getTime(), endAt, connectionCount));
+                .map(socket -> socket.client.player.link)
+                .toList();
+        long peakRoundTripMicros = links.stream()
+                .mapToLong(link -> link.maxTransitMicros + link.kind.maxRoundTripMicros / 2)
+                .max()
+                .orElse(0);
+        faults.add(new Fault(kind, nodes, simulator.getTime(), endAt, links.size(), peakRoundTripMicros));
         simulator.traceEvent(() -> faults.getLast().toString());
     }
 

@@ -18,7 +18,8 @@ enum Limit {
     BRIEF_CLIENT_PARTITION;
 
     private static final int MIN_DETECTABLE_CONNECTION_COUNT = 2;
-    private static final long DETECTION_MICROS = 2_500_000;
+    private static final long PING_AND_SCAN_INTERVAL_MICROS = 2_200_000;
+    private static final long MIN_OVERDUE_MICROS = 300_000;
     private static final long RELINK_MICROS = 250_000;
 
     static Limit findApplicableLimit(AnswerHistory answer, List<Fault> faults) {
@@ -31,7 +32,7 @@ enum Limit {
                     return CLIENT_PARTITION_OF_ONE;
                 }
                 long durationMicros = fault.getDurationMicros();
-                if (durationMicros < DETECTION_MICROS && durationMicros > computeSpareMicros(answer)) {
+                if (durationMicros < computeDetectionMicros(fault) && durationMicros > computeSpareMicros(answer)) {
                     return BRIEF_CLIENT_PARTITION;
                 }
             }
@@ -68,6 +69,10 @@ enum Limit {
             }
         }
         return false;
+    }
+
+    private static long computeDetectionMicros(Fault fault) {
+        return PING_AND_SCAN_INTERVAL_MICROS + Math.max(MIN_OVERDUE_MICROS, fault.peakRoundTripMicros() * 5 / 4);
     }
 
     private static long computeSpareMicros(AnswerHistory answer) {

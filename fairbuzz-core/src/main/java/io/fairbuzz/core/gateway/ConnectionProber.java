@@ -86,9 +86,11 @@ final class ConnectionProber {
         return unansweredSince == NEVER ? 0 : drainedAt - unansweredSince;
     }
 
-    /** Returns whether a ping has been unanswered for a quarter longer than the recent peak round trip. */
+    /** Returns whether a ping has been unanswered for a quarter longer than the last round trips took. */
     boolean isPongOverdue(long drainedAt) {
-        return getSilenceMicros(drainedAt) > estimator.getPeakMicros(drainedAt) * 5 / 4;
+        // The peak excludes pauses, but remembers an old stall for a minute.
+        long expectedMicros = Math.min(estimator.getPeakMicros(drainedAt), estimator.getExplainedDelayMicros());
+        return getSilenceMicros(drainedAt) > expectedMicros * 5 / 4;
     }
 
     /** Returns whether no ping is unanswered and no frame has arrived after {@code since}. */

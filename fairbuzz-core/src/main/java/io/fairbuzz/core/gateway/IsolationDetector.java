@@ -24,6 +24,9 @@ public final class IsolationDetector {
     /** A node with fewer connections needs all of them to be silent. */
     private static final int MIN_SILENT_COUNT = 4;
 
+    /** A few spikes may coincide, so below this count no connection may be left unprobed. */
+    private static final int CONCLUSIVE_SILENT_COUNT = 16;
+
     private static final int MIN_SILENT_RATIO = 10;
 
     enum Verdict {
@@ -83,10 +86,11 @@ public final class IsolationDetector {
         int requiredCount = Math.clamp(connectionCount, MIN_CONNECTION_COUNT, MIN_SILENT_COUNT);
         suspected = silentCount >= Math.max(requiredCount, MIN_SILENT_RATIO * activeCount);
         if (!suspected) {
-            return gatewaysAskedToProbe.remove(gatewayId) ? Verdict.SUSPECTED : Verdict.CONNECTED;
+            boolean probeNeeded = gatewaysAskedToProbe.remove(gatewayId) || (overdueCount > 0 && activeCount == 0);
+            return probeNeeded ? Verdict.SUSPECTED : Verdict.CONNECTED;
         }
         // Slow links whose pings are in phase, as after a mass rejoin, are all silent once in each ping interval.
-        if (overdueCount < requiredCount) {
+        if (overdueCount < requiredCount || silentCount < Math.min(connectionCount, CONCLUSIVE_SILENT_COUNT)) {
             return Verdict.SUSPECTED;
         }
         if (silentCount >= MIN_SILENT_RATIO * responsiveCount) {

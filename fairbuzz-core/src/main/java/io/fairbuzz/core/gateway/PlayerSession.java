@@ -26,7 +26,7 @@ public final class PlayerSession {
     private static final int MAX_SUBMISSION_COUNT = 256;
 
     /** A ping follows an answer without a reply after this long; the protocol promises some frame within 500 ms. */
-    private static final long REPLY_OVERDUE_MICROS = 300_000;
+    private static final long REPLY_OVERDUE_MICROS = 200_000;
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final AnswerTiming UNMEASURED = new AnswerTiming(Durations.UNKNOWN, 0, 0, 0, 0, 0, true);

@@ -182,6 +182,20 @@ class FailoverTest {
     }
 
     @Test
+    void vanishedPlayersDoNotLiftTheLowerBoundOfAnIdleOne() {
+        var others = IntStream.range(0, 4)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
+                .toList();
+        shard.openQuestion(1, 5000);
+        others.forEach(connection -> connection.silent = true);
+        shard.advanceMillis(3300);
+        first.sendAnswer(200);
+        shard.advanceMillis(100);
+
+        assertThat(first.frames).endsWith("refusal EXCESSIVE_DELAY");
+    }
+
+    @Test
     void isolationIsReplayedToTheNextPrimary() {
         var others = IntStream.range(0, 5)
                 .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
