@@ -134,8 +134,11 @@ final class Player {
         if (round != null && round.getNumber() == detach.question()) {
             chargedFrom = Math.max(chargedFrom, context.readClock() - detach.promptAgeMicros());
         }
-        if (!attachment.away && !detach.leaving() && absence != Absence.ORPHANED) {
-            startAbsence((isRecovering() || context.isInterrupted()) ? Absence.ORPHANED : Absence.DISCONNECTED);
+        if (!attachment.away && !detach.leaving()) {
+            startAbsence(
+                    (absence == Absence.ORPHANED || isRecovering() || context.isInterrupted())
+                            ? Absence.ORPHANED
+                            : Absence.DISCONNECTED);
         }
         refreshPresence();
     }

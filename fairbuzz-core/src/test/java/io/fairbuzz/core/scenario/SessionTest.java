@@ -58,6 +58,18 @@ class SessionTest {
     }
 
     @Test
+    void disconnectAtTheEndOfAGraceStartsANewWait() {
+        shard.joinPlayer(shard.gatewayB, "player");
+        shard.gatewayB.paused = true;
+        shard.failOver();
+        shard.advanceMillis(6000);
+        original.session.onClosed(false);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(2500);
+        assertThat(shard.joinPlayer(shard.gatewayA, "player").frames).containsExactly("welcome", "prompt 1");
+    }
+
+    @Test
     void leavingPlayerIsNotAwaited() {
         shard.openQuestion(1, 60_000);
         original.session.onClosed(true);
