@@ -50,7 +50,7 @@ export const SESSION_PROBES = {
 
   async 'a session keeps 3 connections, and a fourth ends the oldest with 4002'(host) {
     const game = await Game.create(host);
-    const clients = await game.joinPlayers('a', 'a', 'a');
+    const clients = [await game.joinPlayer('a', 0), await game.joinPlayer('a', 1), await game.joinPlayer('a', 2)];
     await game.openQuestion();
     await Promise.all(clients.map((client) => client.readFrame('prompt')));
     clients.push(await game.joinPlayer('a'));
