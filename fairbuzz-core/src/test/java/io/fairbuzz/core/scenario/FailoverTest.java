@@ -183,12 +183,14 @@ class FailoverTest {
 
     @Test
     void vanishedPlayersDoNotLiftTheLowerBoundOfAnIdleOne() {
-        var others = IntStream.range(0, 4)
-                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
-                .toList();
         shard.openQuestion(1, 5000);
-        others.forEach(connection -> connection.silent = true);
-        shard.advanceMillis(3300);
+        shard.advanceMillis(1200); // After the first player's ping, and long before the next one.
+        for (int index = 0; index < 4; index++) {
+            var vanished = new TestConnection(shard);
+            vanished.silent = true;
+            shard.gatewayA.core.joinPlayer(vanished, ShardFixture.ROOM, "other" + index, "session-1");
+        }
+        shard.advanceMillis(2100);
         first.sendAnswer(200);
         shard.advanceMillis(100);
 
@@ -197,19 +199,16 @@ class FailoverTest {
 
     @Test
     void isolationIsReplayedToTheNextPrimary() {
-        var others = IntStream.range(0, 5)
-                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
-                .toList();
+        shard.joinPlayer(shard.gatewayA, "other").silent = true;
         first.silent = true;
-        others.forEach(connection -> connection.silent = true);
-        shard.advanceMillis(2500);
-        shard.failOver();
-        shard.advanceMillis(100);
         shard.openQuestion(1, 600);
-        shard.advanceMillis(3500);
+        shard.advanceMillis(300);
+        second.sendAnswer(300);
+        shard.advanceMillis(5700);
+        shard.failOver(); // The grace starts again, because nobody can rejoin without a primary.
+        shard.advanceMillis(4000);
         var hedge = shard.joinPlayer(shard.gatewayB, "first");
-        shard.advanceMillis(200);
-        hedge.sendAnswer(200);
+        hedge.sendAnswer(first.prompt, 200);
         shard.advanceMillis(100);
 
         assertThat(hedge.frames).endsWith("receipt 200");
@@ -273,23 +272,19 @@ class FailoverTest {
 
     @Test
     void nobodyIsMarkedAwayBeforeAnIsolationIsDetected() {
-        shard.advanceMillis(700);
-        var others = IntStream.range(0, 5)
-                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
-                .toList();
-        shard.advanceMillis(1000);
+        var other = shard.joinPlayer(shard.gatewayA, "other");
         first.silent = true;
-        shard.advanceMillis(3100);
-        others.forEach(connection -> connection.silent = true);
+        shard.advanceMillis(4500); // The ping at 2 s would make the first player away at 5 s.
+        other.silent = true;
         shard.advanceMillis(2000);
         shard.openQuestion(1, 600);
-        shard.advanceMillis(2500);
+        shard.advanceMillis(300);
+        second.sendAnswer(300);
+        shard.joinPlayer(shard.gatewayB, "other").sendAnswer(200);
+        shard.advanceMillis(1000);
         var hedge = shard.joinPlayer(shard.gatewayB, "first");
-        shard.advanceMillis(200 + 900);
-        hedge.sendAnswer(200);
-        shard.advanceMillis(100);
 
-        assertThat(hedge.frames).contains("receipt 200");
+        assertThat(hedge.frames).containsExactly("welcome", "prompt 1");
     }
 
     @Test
@@ -307,6 +302,23 @@ class FailoverTest {
         shard.joinPlayer(shard.gatewayA, "second").sendAnswer(second.prompt, 300);
         shard.advanceMillis(3500);
         var returned = shard.joinPlayer(shard.gatewayA, "first");
+        returned.sendAnswer(moved.prompt, 200);
+        shard.advanceMillis(0);
+
+        assertThat(returned.frames).endsWith("ruling 1 winner=first RANKED");
+    }
+
+    @Test
+    void disconnectAtTheEndOfAGraceGetsItsOwnWait() {
+        var moved = shard.joinPlayer(shard.gatewayB, "first");
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(7400); // The grace for the lost connection ends at 8 s.
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        second.sendAnswer(300);
+        moved.session.onClosed(false);
+        shard.advanceMillis(1000);
+        var returned = shard.joinPlayer(shard.gatewayB, "first");
         returned.sendAnswer(moved.prompt, 200);
         shard.advanceMillis(0);
 
