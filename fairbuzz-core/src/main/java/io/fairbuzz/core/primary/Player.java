@@ -139,10 +139,6 @@ final class Player {
                     (absence == Absence.ORPHANED || isRecovering() || context.isInterrupted())
                             ? Absence.ORPHANED
                             : Absence.DISCONNECTED);
-        } else if (!attachment.away && !detach.leaving()) {
-            // What remains of an earlier grace must not be shorter than the wait after a disconnect.
-            long waitEndsAt = context.serviceClock.getServiceTime() + room.settings.maxLinkDelayMicros();
-            absentSince = Math.max(absentSince, waitEndsAt - LinkTimeouts.getReconnectGraceMicros(room.settings));
         }
         refreshPresence();
     }

@@ -309,23 +309,6 @@ class FailoverTest {
     }
 
     @Test
-    void disconnectAtTheEndOfAGraceGetsItsOwnWait() {
-        var moved = shard.joinPlayer(shard.gatewayB, "first");
-        shard.gatewayA.paused = true;
-        shard.advanceMillis(7400); // The grace for the lost connection ends at 8 s.
-        shard.openQuestion(1, 600);
-        shard.advanceMillis(300);
-        second.sendAnswer(300);
-        moved.session.onClosed(false);
-        shard.advanceMillis(1000);
-        var returned = shard.joinPlayer(shard.gatewayB, "first");
-        returned.sendAnswer(moved.prompt, 200);
-        shard.advanceMillis(0);
-
-        assertThat(returned.frames).endsWith("ruling 1 winner=first RANKED");
-    }
-
-    @Test
     void restartResumesTheQuestionButPromptsNoNewSession() {
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
