@@ -47,7 +47,7 @@ class RulingCrashIT extends FaultFixture {
     void survivesCrashWithTheRulingOnTheLeaderOnly() throws Exception {
         // Resolved in advance, because the isolated leader steps down after 1.5 s.
         BreakpointRequest afterSync =
-                debugger.createBreakpoint("com.alipay.sofa.jraft.core.NodeImpl$LeaderStableClosure", "run");
+                debugger.createBreakpoint("io.fairbuzz.server.replication.LogSegment", "addRecord");
         EventSet proposal = isolatePrimaryAt("proposeRuling");
         afterSync.enable();
         proposal.resume();
