@@ -47,12 +47,15 @@ class PlacementTest {
     }
 
     @Test
-    void listsUnavailableReplicasLast() {
+    void replacesUnavailableReplicasWithOtherMembers() {
         cluster.deadNodeIds.add("n1");
         cluster.drainingNodeIds.add("n2");
         List<String> endpoints = selector.selectEndpoints(ApiServer.ROOM_ID, 0);
-        assertThat(endpoints).hasSize(5).doesNotHaveDuplicates().startsWith("ws://n3/v1/play");
-        assertThat(endpoints.subList(3, 5)).isEqualTo(createUrls(1, 2));
+        assertThat(endpoints)
+                .hasSize(3)
+                .doesNotHaveDuplicates()
+                .startsWith("ws://n3/v1/play")
+                .doesNotContainAnyElementsOf(createUrls(1, 2));
     }
 
     @Test
