@@ -17,6 +17,7 @@ final class SessionConnections {
     private static final long ANSWER_FRAME_MICROS = PlayerProtocol.ANSWER_FRAME_INTERVAL_MILLIS * 1000L;
     private static final long MAX_BACKOFF_MICROS = PlayerProtocol.MAX_BACKOFF_MILLIS * 1000L;
     private static final long BASE_BACKOFF_MICROS = 25_000;
+    private static final long LOCAL_LAG_CHECK_MICROS = 500_000;
     private static final long MAX_HEDGE_BACKOFF_MICROS = 4_000_000;
 
     /** Covers the three round trips of a join on a 900 ms link. Multiplied by the number of pending joins. */
@@ -166,7 +167,10 @@ final class SessionConnections {
 
     /** Keeps an earlier timer, so that a frame, which postpones the deadline, costs no timer operation. */
     private void armTimer() {
-        long dueMicros = computeNextConnectMicros();
+        armTimerAt(computeNextConnectMicros());
+    }
+
+    private void armTimerAt(long dueMicros) {
         if (dueMicros < timerMicros) {
             timerMicros = dueMicros;
             scheduler.scheduleAt(dueMicros, () -> {
@@ -179,10 +183,14 @@ final class SessionConnections {
     }
 
     private void connectIfDue() {
-        if (computeNextConnectMicros() <= scheduler.getTimeMicros()) {
-            openNextConnection();
-        } else {
+        long dueMicros = computeNextConnectMicros();
+        long nowMicros = scheduler.getTimeMicros();
+        if (dueMicros > nowMicros) {
             armTimer();
+        } else if (!entries.isEmpty() && dueMicros > nowMicros - scheduler.getLocalLagMicros()) {
+            armTimerAt(nowMicros + LOCAL_LAG_CHECK_MICROS);
+        } else {
+            openNextConnection();
         }
     }
 

@@ -30,6 +30,7 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     private final PlayerSession session =
             new PlayerSession(JOIN, ENDPOINTS, FakeConnection::new, this, new SplittableRandom(1), this);
     private long nowMicros;
+    private long localLagMicros;
     private FakeConnection first;
 
     @BeforeEach
@@ -177,6 +178,15 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     }
 
     @Test
+    void localLagPostponesAHedge() {
+        localLagMicros = 1_000_000;
+        advanceMillis(3999);
+        assertThat(connections).hasSize(1);
+        advanceMillis(1);
+        assertThat(connections).hasSize(2);
+    }
+
+    @Test
     void reconnectsAtOnceThenBacksOffWithJitterToOneSecond() {
         List<Long> delaysMicros = new ArrayList<>();
         for (int attempt = 1; attempt <= 30; attempt++) {
@@ -216,6 +226,11 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     @Override
     public long getTimeMicros() {
         return nowMicros;
+    }
+
+    @Override
+    public long getLocalLagMicros() {
+        return localLagMicros;
     }
 
     @Override

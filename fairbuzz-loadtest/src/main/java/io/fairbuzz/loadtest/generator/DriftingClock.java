@@ -10,6 +10,11 @@ record DriftingClock(Scheduler base, long originMicros, double rate) implements 
     }
 
     @Override
+    public long getLocalLagMicros() {
+        return base.getLocalLagMicros();
+    }
+
+    @Override
     public void scheduleAt(long dueMicros, Runnable task) {
         // The 2 microseconds cover the truncation in both conversions.
         base.scheduleAt(originMicros + (long) (dueMicros / rate) + 2, task);

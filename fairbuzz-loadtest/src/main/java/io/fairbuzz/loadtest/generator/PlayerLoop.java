@@ -37,6 +37,7 @@ final class PlayerLoop implements Scheduler {
     /** The number of initial joins in progress at once. */
     private static final int JOIN_WINDOW = 128;
 
+    private static final long MIN_OVERLOAD_LAG_MICROS = 250_000;
     private static final long UNKNOWN_START_DELAY_MICROS = 86_400_000_000L;
 
     private final ReadLagMonitor readLagMonitor = new ReadLagMonitor();
@@ -77,6 +78,14 @@ final class PlayerLoop implements Scheduler {
     @Override
     public long getTimeMicros() {
         return timers.getRunningDueMicros(RunClock.getTimeMicros());
+    }
+
+    /** Real players read their own sockets on time. Hedging because of the generator's backlog would only add to it. */
+    @Override
+    public long getLocalLagMicros() {
+        long peakMicros = readLagMonitor.getRecentPeakMicros();
+        // The lag delays both the write of a frame and the read of its reply.
+        return peakMicros < MIN_OVERLOAD_LAG_MICROS ? 0 : 2 * peakMicros;
     }
 
     @Override

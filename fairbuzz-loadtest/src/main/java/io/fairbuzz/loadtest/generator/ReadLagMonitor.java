@@ -24,6 +24,8 @@ final class ReadLagMonitor extends SimpleChannelInboundHandler<DatagramPacket> {
     /** A timer at this interval reveals a stall even while nothing else is due. */
     private static final long TICK_MICROS = 10_000;
 
+    private static final long PEAK_RETENTION_MICROS = 3_000_000;
+
     /** Non-null while no datagram is in flight. */
     private @Nullable Channel idleProbeChannel;
 
@@ -39,6 +41,8 @@ final class ReadLagMonitor extends SimpleChannelInboundHandler<DatagramPacket> {
     private long stallMicros;
 
     private long stallEndedAt;
+    private long recentPeakMicros;
+    private long recentPeakAt;
 
     /** Blocks, so it must be called outside {@code eventLoop}. */
     void startMonitoring(EventLoop eventLoop) {
@@ -77,6 +81,11 @@ final class ReadLagMonitor extends SimpleChannelInboundHandler<DatagramPacket> {
         return Math.max(readAt - nextTickAt, stallEndedAt >= earliestArrivalAt ? stallMicros : 0);
     }
 
+    /** Returns the highest read lag of the last few seconds. */
+    long getRecentPeakMicros() {
+        return recentPeakMicros;
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
         idleProbeChannel = context.channel();
@@ -98,6 +107,10 @@ final class ReadLagMonitor extends SimpleChannelInboundHandler<DatagramPacket> {
         if (stallEndedAt < earliestArrivalAt || nowMicros - nextTickAt > stallMicros) {
             stallMicros = nowMicros - nextTickAt;
             stallEndedAt = nowMicros;
+        }
+        if (nowMicros - earliestArrivalAt >= recentPeakMicros || nowMicros - recentPeakAt > PEAK_RETENTION_MICROS) {
+            recentPeakMicros = nowMicros - earliestArrivalAt;
+            recentPeakAt = nowMicros;
         }
         nextTickAt = nowMicros + TICK_MICROS;
         eventLoop.schedule(() -> runTick(eventLoop), TICK_MICROS, TimeUnit.MICROSECONDS);

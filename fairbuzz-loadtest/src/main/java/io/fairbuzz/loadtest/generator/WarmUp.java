@@ -41,8 +41,8 @@ final class WarmUp {
         waitUntilCompilerIsIdle();
     }
 
-    /** On a busy machine the compiler's queue outlasts the rounds. */
-    private static void waitUntilCompilerIsIdle() throws InterruptedException {
+    /** On a busy machine the compiler's queue outlasts the rounds, and the joins. */
+    static void waitUntilCompilerIsIdle() throws InterruptedException {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         for (int second = 0; second < MAX_COMPILER_WAIT_SECONDS; second++) {
             long previousMillis = compiler.getTotalCompilationTime();

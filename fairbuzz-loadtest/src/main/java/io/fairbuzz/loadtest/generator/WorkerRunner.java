@@ -71,6 +71,7 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
                 throw new IOException("only " + worker.getProgress().joinCount() + " players of worker "
                         + options.workerIndex() + " joined within " + JOIN_TIMEOUT_SECONDS + " s");
             }
+            WarmUp.waitUntilCompilerIsIdle();
             statusSender.run();
             sender.accept(new WorkerMessage.PhaseEnd(Phase.JOIN));
             long startAt = Long.parseLong(input.take());
