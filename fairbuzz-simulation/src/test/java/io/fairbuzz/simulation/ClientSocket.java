@@ -16,6 +16,9 @@ final class ClientSocket implements Connection {
     long welcomedAt = Simulator.NEVER;
     long closedAt = Simulator.NEVER;
 
+    /** When the server closed its end in favor of a newer session. */
+    long replacedAt = Simulator.NEVER;
+
     /** Whether the server answered the join with close code 4002. */
     boolean joinRedirected;
 
@@ -109,6 +112,9 @@ final class ClientSocket implements Connection {
     }
 
     void deliverClose(int closeCode) {
+        if (closeCode == CloseCodes.REPLACED) {
+            replacedAt = simulator.getTime();
+        }
         deliverIfOpen(() -> {
             simulator.traceEvent(() -> this + " is closed with " + closeCode);
             joinRedirected = closeCode == CloseCodes.TRY_NEXT_ENDPOINT && !isJoined();

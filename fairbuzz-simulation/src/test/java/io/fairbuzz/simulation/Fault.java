@@ -6,11 +6,16 @@ import java.util.List;
  * An injected fault. The parts of a compound fault have the same {@code startedAt}.
  *
  * @param nodes the nodes that it may keep from serving players
- * @param connectionCount the responsive player connections of those nodes at the start
+ * @param connections the responsive player connections of those nodes at the start
  * @param peakRoundTripMicros the longest round trip that those connections may have had before
  */
 record Fault(
-        Kind kind, List<Node> nodes, long startedAt, long endedAt, long connectionCount, long peakRoundTripMicros) {
+        Kind kind,
+        List<Node> nodes,
+        long startedAt,
+        long endedAt,
+        List<ClientSocket> connections,
+        long peakRoundTripMicros) {
     /** Elections, reconnects and graces that a fault causes are over this long after its end. */
     static final long RECOVERY_MICROS = 10_000_000;
 

@@ -96,17 +96,18 @@ final class FaultInjector {
     }
 
     private void recordFault(Fault.Kind kind, List<Node> nodes, long endAt) {
-        List<PlayerLink> links = nodes.stream()
+        List<ClientSocket> connections = nodes.stream()
                 .filter(Node::isRunning)
                 .flatMap(node -> node.process.sockets.stream())
                 .filter(socket -> socket.client.isResponsive())
-                .map(socket -> socket.client.player.link)
+                .map(socket -> socket.client)
                 .toList();
-        long peakRoundTripMicros = links.stream()
+        long peakRoundTripMicros = connections.stream()
+                .map(socket -> socket.player.link)
                 .mapToLong(link -> link.maxTransitMicros + link.kind.maxRoundTripMicros / 2)
                 .max()
                 .orElse(0);
-        faults.add(new Fault(kind, nodes, simulator.getTime(), endAt, links.size(), peakRoundTripMicros));
+        faults.add(new Fault(kind, nodes, simulator.getTime(), endAt, connections, peakRoundTripMicros));
         simulator.traceEvent(() -> faults.getLast().toString());
     }
 

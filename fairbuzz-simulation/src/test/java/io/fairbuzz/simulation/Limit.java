@@ -28,7 +28,12 @@ enum Limit {
                     && fault.endedAt() + ClientSocket.MAX_RETRANSMIT_MICROS + PlayerLink.MAX_ROUND_TRIP_MICROS
                             >= answer.question.requestedAt
                     && hadConnection(answer.player, fault)) {
-                if (fault.connectionCount() < MIN_DETECTABLE_CONNECTION_COUNT) {
+                long detectedAt =
+                        fault.startedAt() + Math.min(fault.getDurationMicros(), computeDetectionMicros(fault));
+                long connectionCount = fault.connections().stream()
+                        .filter(socket -> socket.replacedAt > detectedAt)
+                        .count();
+                if (connectionCount < MIN_DETECTABLE_CONNECTION_COUNT) {
                     return CLIENT_PARTITION_OF_ONE;
                 }
                 long durationMicros = fault.getDurationMicros();
