@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -30,6 +31,7 @@ public final class ClusterAgent implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterAgent.class);
     private static final long MAX_RECONCILE_INTERVAL_MILLIS = 2000;
     private static final long HANDOVER_POLL_MILLIS = 100;
+    private static final int RECONNECT_SPREAD_INTERVAL_COUNT = 6;
     private static final Duration WAIT_LOG_INTERVAL = Duration.ofSeconds(10);
 
     private final NodeConfig node;
@@ -157,6 +159,14 @@ public final class ClusterAgent implements AutoCloseable {
 
     private long computeHeartbeatIntervalMillis() {
         ClusterMap map = cache.getMap();
+        if (currentMapVersion < 0 && recovery.isDone()) {
+            // Spreads the TLS handshakes of a large cluster whose nodes have all lost the control leader at once.
+            return Math.max(
+                    Heartbeat.computeIntervalMillis(cluster, map),
+                    ThreadLocalRandom.current()
+                            .nextLong(RECONNECT_SPREAD_INTERVAL_COUNT
+                                    * Heartbeat.computeMinIntervalMillis(cluster, map)));
+        }
         boolean expectsChange = !recovery.isDone()
                 || stopping
                 || replicas.getLogs().keySet().stream()

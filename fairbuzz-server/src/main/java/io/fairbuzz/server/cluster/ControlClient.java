@@ -38,6 +38,9 @@ public final class ControlClient implements ClusterAdmin {
     private volatile @Nullable String leader;
 
     private volatile String lastRefusal = "";
+    // Owned by the one thread that sends heartbeats.
+    private @Nullable String lastLeader;
+    private long failureCount;
 
     public ControlClient(ClusterConfig config, NodeTransport transport, MapCache cache) {
         this.config = config;
@@ -64,7 +67,8 @@ public final class ControlClient implements ClusterAdmin {
         byte[] payload = ClusterJson.encodeValue(heartbeat);
         CompletableFuture<@Nullable String> recorder = new CompletableFuture<>();
         List<CompletableFuture<?>> exchanges = new ArrayList<>();
-        for (String nodeId : knownLeader != null ? Set.of(knownLeader) : selectContacts(heartbeat)) {
+        // A search opens connections to all control members. After one failure, the leader may only have been busy.
+        for (String nodeId : lastLeader != null && failureCount < 2 ? Set.of(lastLeader) : selectContacts(heartbeat)) {
             exchanges.add(transport
                     .request(nodeId, MessageType.CONTROL, payload, timeout)
                     // A reply may hold a whole map, which is too much work for a transport thread.
@@ -78,6 +82,14 @@ public final class ControlClient implements ClusterAdmin {
             LOGGER.info("Control leader: {}", newLeader == null ? "not reachable" : newLeader);
         }
         leader = newLeader;
+        failureCount = newLeader == null ? failureCount + 1 : 0;
+        String suggested = suggestedContact.get();
+        if (newLeader != null) {
+            lastLeader = newLeader;
+            suggestedContact.set(null);
+        } else if (suggested != null) {
+            lastLeader = suggested;
+        }
         return newLeader != null;
     }
 

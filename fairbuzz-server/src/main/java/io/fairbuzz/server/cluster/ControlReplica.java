@@ -42,6 +42,7 @@ final class ControlReplica implements ReplicatedStateMachine {
     private volatile @Nullable ReplicatedLog log;
     private @Nullable MapPlanner planner;
     private long proposedVersion;
+    private long tickedAtNanos;
 
     ControlReplica(ClusterConfig config, MapCache cache, ScheduledExecutorService executor) {
         this.config = config;
@@ -99,6 +100,7 @@ final class ControlReplica implements ReplicatedStateMachine {
             LOGGER.info("Leading the control group in term {}", term);
             planner = new MapPlanner(config, new SplittableRandom(new SecureRandom().nextLong()));
             proposedVersion = 0;
+            tickedAtNanos = System.nanoTime();
             runTick(planner, term);
         });
     }
@@ -133,6 +135,9 @@ final class ControlReplica implements ReplicatedStateMachine {
         if (planner != termPlanner) {
             return;
         }
+        long nowNanos = System.nanoTime();
+        termPlanner.heartbeats.advanceClock(TimeUnit.NANOSECONDS.toMillis(nowNanos - tickedAtNanos));
+        tickedAtNanos = nowNanos;
         ClusterMap map = appliedMap;
         completeDrains(map);
         try {
@@ -149,7 +154,7 @@ final class ControlReplica implements ReplicatedStateMachine {
         }
         // Planning is linear in the member count, so the interval grows with it: 1 ms for each member.
         long intervalMillis = Math.clamp(map.members.size(), map.shardIdsForNewRooms.isEmpty() ? 50 : 250, 1000);
-        termPlanner.heartbeats.advanceClock(intervalMillis);
+
         executor.schedule(() -> runTick(termPlanner, term), intervalMillis, TimeUnit.MILLISECONDS);
     }
 

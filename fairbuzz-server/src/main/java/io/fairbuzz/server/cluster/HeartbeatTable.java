@@ -15,18 +15,32 @@ final class HeartbeatTable {
     /** Extra intervals for every node to find a new leader and to connect to it. */
     private static final int NEW_LEADER_INTERVAL_COUNT = 5;
 
+    private static final int OVERDUE_INTERVAL_COUNT = 3;
+    /** With this many nodes overdue, and 5% of all, the likely cause is the leader's own machine or link. */
+    private static final int MIN_CONGESTED_NODE_COUNT = 20;
+
+    private static final int CONGESTED_DOWN_INTERVAL_COUNT = 30;
+
     private record Entry(Heartbeat heartbeat, long receivedAtMillis) {}
 
     private final Map<String, Entry> entries = new HashMap<>();
     private long nowMillis;
     private long intervalMillis = 1000;
+    private long downTimeoutMillis = DOWN_INTERVAL_COUNT * intervalMillis;
 
     void setHeartbeatInterval(long newIntervalMillis) {
         intervalMillis = newIntervalMillis;
     }
 
+    /** Counts at most two heartbeat intervals of {@code elapsedMillis}; the rest is a pause of the leader. */
     void advanceClock(long elapsedMillis) {
-        nowMillis += elapsedMillis;
+        nowMillis += Math.min(elapsedMillis, 2 * intervalMillis);
+        long overdueCount = entries.values().stream()
+                .filter(entry -> entry.heartbeat.member().live()
+                        && nowMillis - entry.receivedAtMillis > OVERDUE_INTERVAL_COUNT * intervalMillis)
+                .count();
+        boolean congested = overdueCount >= Math.max(MIN_CONGESTED_NODE_COUNT, entries.size() / 20);
+        downTimeoutMillis = (congested ? CONGESTED_DOWN_INTERVAL_COUNT : DOWN_INTERVAL_COUNT) * intervalMillis;
     }
 
     long getNowMillis() {
@@ -49,7 +63,13 @@ final class HeartbeatTable {
     long getDownMillis(String nodeId) {
         Entry entry = entries.get(nodeId);
         long silentSinceMillis = entry == null ? NEW_LEADER_INTERVAL_COUNT * intervalMillis : entry.receivedAtMillis;
-        return nowMillis - silentSinceMillis - DOWN_INTERVAL_COUNT * intervalMillis;
+        return nowMillis - silentSinceMillis - downTimeoutMillis;
+    }
+
+    /** Returns whether the node has reported within the shortest down timeout. */
+    boolean hasReportedRecently(String nodeId) {
+        Entry entry = entries.get(nodeId);
+        return entry != null && nowMillis - entry.receivedAtMillis < DOWN_INTERVAL_COUNT * intervalMillis;
     }
 
     /** Returns null if the node is down or has not reported yet. */

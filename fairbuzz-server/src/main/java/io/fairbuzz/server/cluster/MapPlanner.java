@@ -118,7 +118,7 @@ final class MapPlanner {
         }
         for (String nodeId : heartbeats.getNodeIds()) {
             Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
-            if (heartbeat != null) {
+            if (heartbeat != null && heartbeats.hasReportedRecently(nodeId)) {
                 Member previous = base.findMember(nodeId);
                 map.putMember(heartbeat.member().withDraining(previous != null && previous.draining()));
             }

@@ -167,6 +167,20 @@ class MapPlannerTest {
     }
 
     @Test
+    void waitsLongerBeforeItMarksManyNodesDownAtOnce() {
+        PlannerFixture cluster = PlannerFixture.formCluster(60);
+        cluster.runningNodes.remove("n9");
+        cluster.runSeconds(6);
+        assertThat(cluster.map.availableMembers).hasSize(59);
+
+        cluster.runningNodes.keySet().removeIf(nodeId -> nodeId.matches("n[3-5][0-9]"));
+        cluster.runSeconds(20);
+        assertThat(cluster.map.availableMembers).hasSize(59);
+        cluster.runSeconds(11);
+        assertThat(cluster.map.availableMembers).hasSize(29);
+    }
+
+    @Test
     void restoredShardsTakeNoRooms() {
         PlannerFixture cluster = new PlannerFixture(3, 3, List.of(0, 7), 1);
         cluster.addNodes(3, 3, 1);
