@@ -45,7 +45,7 @@ Silent sockets alone cannot tell a dead network interface from players who vanis
 is silent too. When at least 4 connections have an unanswered ping and hardly any other is active, the gateways probe
 idle connections. If those stay silent for 1 s, the process counts as isolated and expires nobody. The window is longer
 than a 900 ms handoff, so a mass handoff does not trigger it. With fewer than 4 connections on a node the two cases
-stay indistinguishable.
+stay indistinguishable. [simulation.md](simulation.md) records where this first rule failed; 2 connections now suffice.
 
 ## Snapshots
 
