@@ -42,6 +42,16 @@ No run of an unmodified build changed or lost a ruling, misordered a ranking or 
 | 5 | The frame owed within 500 ms took 586 ms on a saturated machine | The timers left 20 ms of slack | The ping is due 100 ms earlier |
 | 6 | After a 9 s pause of all nodes, 117 connections of conforming clients got 4004 | Joins on abandoned sockets were read late and counted as a fourth connection | The code is 4002 |
 
+The obvious fix for 4, not to await such a session, is wrong: the browser SDK resends an unconfirmed answer after a reload,
+and a session that got its prompt before the restart looks the same. A safe fix must stop the window from restarting.
+
+## Last batch
+
+Commit 4143585, seeds 500 to 509, 2 to 1,200 players, 3 to 5 nodes, 170 faults, two runs on each 8-core machine. Nine runs
+passed all 58 checks. Seed 501 (1,200 players) failed `every_question_is_ruled` through failure 4: two rulings took 125 s
+and 127 s, against a timeout of 120 s. All 7,512 rulings were identical on three replicas, and all 76,287 planned honest
+answers within a cutoff were ranked, none excused.
+
 ## Where the check was wrong
 
 These checks changed after they had failed. Nobody else has reviewed the changes.
