@@ -64,6 +64,11 @@ public final class Gateway {
         }
     }
 
+    /** Call before each tick while joins are refused or backlogged; disconnected players then get the reconnect grace. */
+    public void reportOverload() {
+        links.values().forEach(ShardLink::markOverload);
+    }
+
     /** Starts the search for new primaries at once. Without this hint it starts after a timeout. */
     public void onNodeDisconnected(String nodeId) {
         links.values().forEach(link -> link.suspectNode(nodeId));

@@ -37,6 +37,7 @@ final class ShardLink {
     private long lastSentAt;
     private long lastReceivedAt;
     private boolean suspected;
+    private boolean overloaded;
 
     ShardLink(GatewayContext context, int shard) {
         this.context = context;
@@ -77,8 +78,17 @@ final class ShardLink {
         }
     }
 
+    /** The report travels with the next batch or heartbeat. */
+    void markOverload() {
+        overloaded = primary != null;
+    }
+
     void flush() {
         if (primary != null) {
+            if (overloaded) {
+                overloaded = false;
+                outbox.add(new GatewayMessage.ReportOverload());
+            }
             context.network.sendPacket(
                     primary, shard, new GatewayPacket.Batch(term, epoch, nextSentSequence++, outbox));
             outbox = new ArrayList<>();

@@ -110,6 +110,20 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** The gateway refuses or delays joins, so a disconnected player's absence may be time lost to the service. */
+    record ReportOverload() implements GatewayMessage {
+        /** Handles start at 1. */
+        @Override
+        public int handle() {
+            return 0;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(8);
+        }
+    }
+
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 ->
@@ -134,6 +148,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 5 -> new ReportAway(reader.readInt(), reader.readBoolean());
             case 6 -> new Detach(reader.readInt(), reader.readBoolean(), reader.readInt(), reader.readLong());
             case 7 -> new ReportIsolation(reader.readInt());
+            case 8 -> new ReportOverload();
             default -> throw reader.createTagError(GatewayMessage.class);
         };
     }

@@ -111,6 +111,8 @@ final class Primary {
         if (attachment == null) {
             if (message instanceof GatewayMessage.Join join) {
                 joinRoom(link, join);
+            } else if (message instanceof GatewayMessage.ReportOverload) {
+                context.markInterruption();
             }
             return;
         }
@@ -125,8 +127,8 @@ final class Primary {
             }
             case GatewayMessage.ReportIsolation _ -> player.startGrace();
             case GatewayMessage.Detach detach -> player.detachConnection(attachment, detach);
-            case GatewayMessage.Join join ->
-                throw new IllegalStateException("the link already has the handle of " + join);
+            case GatewayMessage.Join _, GatewayMessage.ReportOverload _ ->
+                throw new IllegalStateException("the link already has the handle of " + message);
         }
     }
 

@@ -70,6 +70,21 @@ class SessionTest {
     }
 
     @Test
+    void rejoinDelayedByOverloadDoesNotCountAgainstThePlayer() {
+        shard.joinPlayer(shard.gatewayB, "other");
+        shard.openQuestion(1, 600);
+        original.session.onClosed(false);
+        for (int step = 0; step < 50; step++) {
+            shard.gatewayB.core.reportOverload();
+            shard.advanceMillis(100);
+        }
+        var returned = shard.joinPlayer(shard.gatewayB, "player");
+        returned.sendAnswer(original.prompt, 200);
+        shard.advanceMillis(0);
+        assertThat(returned.frames).endsWith("receipt 200", "ruling 1 winner=player RANKED");
+    }
+
+    @Test
     void leavingPlayerIsNotAwaited() {
         shard.openQuestion(1, 60_000);
         original.session.onClosed(true);

@@ -50,6 +50,7 @@ final class ConnectionAdmission {
         if (count.incrementAndGet() > limit) {
             count.decrementAndGet();
             meterRegistry.counter("fairbuzz.gateway.rejected.connections").increment();
+            ((GatewayEventLoop) channel.eventLoop()).recordRefusedConnection();
             return false;
         }
         channel.closeFuture().addListener(_ -> count.decrementAndGet());

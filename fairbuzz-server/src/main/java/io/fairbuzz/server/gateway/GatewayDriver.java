@@ -90,6 +90,9 @@ final class GatewayDriver implements PlayerService {
         deliverPackets(nowMicros);
         if (nowMicros - tickedAtMicros >= MIN_TICK_INTERVAL_MICROS) {
             tickedAtMicros = nowMicros;
+            if (loop.isOverloaded(nowMicros)) {
+                gateway.reportOverload();
+            }
             tickIntervalMicros = gateway.tick(drainedUntilMicros, nowMicros < busyUntilMicros);
             pauseCount = gateway.getPauseCount();
             pausedMicros = gateway.getPausedMicros();

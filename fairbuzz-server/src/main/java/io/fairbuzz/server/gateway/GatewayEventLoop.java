@@ -31,6 +31,9 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     private static final long JOIN_SLICE_MICROS = 1_000;
 
+    /** A join backlog is an overload after this long, and a refused connection for this long. */
+    private static final long OVERLOAD_MICROS = 500_000;
+
     private record Timeout(long deadlineMicros, Runnable action) {}
 
     private final DrainTracker drainTracker;
@@ -44,6 +47,8 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     private @Nullable PlayerService service;
     private @Nullable Future<?> tick;
     private long tickIntervalMicros;
+    private long joinBacklogSinceMicros;
+    private long refusingUntilMicros = Long.MIN_VALUE;
 
     GatewayEventLoop(IoEventLoopGroup parent, Executor executor, boolean useEpoll) {
         DrainTracker tracker = new DrainTracker(useEpoll ? EPOLL_MAX_EVENT_COUNT : NIO_MAX_EVENT_COUNT);
@@ -75,7 +80,19 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     /** Runs {@code join} after the input of this iteration, and in slices, so that answers go ahead of a join storm. */
     void deferJoin(Runnable join) {
+        if (pendingJoins.isEmpty()) {
+            joinBacklogSinceMicros = getNowMicros();
+        }
         pendingJoins.add(join);
+    }
+
+    void recordRefusedConnection() {
+        refusingUntilMicros = getNowMicros() + OVERLOAD_MICROS;
+    }
+
+    boolean isOverloaded(long nowMicros) {
+        return nowMicros < refusingUntilMicros
+                || (!pendingJoins.isEmpty() && nowMicros - joinBacklogSinceMicros > OVERLOAD_MICROS);
     }
 
     WriteScheduler getWriteScheduler() {
