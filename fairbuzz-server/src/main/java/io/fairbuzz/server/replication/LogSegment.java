@@ -211,8 +211,8 @@ final class LogSegment {
         channel.close();
     }
 
-    void delete() throws IOException {
-        close();
+    /** Removes the file's name. The records stay readable until {@link #close}. */
+    void unlinkFile() throws IOException {
         Files.delete(file);
     }
 }

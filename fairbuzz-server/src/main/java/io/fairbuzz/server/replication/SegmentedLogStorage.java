@@ -36,6 +36,12 @@ final class SegmentedLogStorage implements LogStorage {
     private final BiConsumer<String, Throwable> onFatalError;
     private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
 
+    /**
+     * Unlinked by the last {@link #truncatePrefix} that removed a segment, and still open. The library checks an index
+     * against the log's range, releases its lock and then reads, and reports a missing entry as corruption.
+     */
+    private final NavigableMap<Long, LogSegment> unlinkedSegments = new ConcurrentSkipListMap<>();
+
     /** The library reads the last entry to find its term for every heartbeat and append. */
     private volatile List<LogEntry> lastBatch = List.of();
 
@@ -96,6 +102,9 @@ final class SegmentedLogStorage implements LogStorage {
             return batch.get((int) batchOffset);
         }
         Map.Entry<Long, LogSegment> segment = segments.floorEntry(index);
+        if (segment == null) {
+            segment = unlinkedSegments.floorEntry(index);
+        }
         try {
             byte[] payload = segment == null ? null : segment.getValue().readPayload(index);
             return payload == null ? null : V2Decoder.INSTANCE.decode(payload);
@@ -151,10 +160,15 @@ final class SegmentedLogStorage implements LogStorage {
     @Override
     public boolean truncatePrefix(long firstIndexKept) {
         return runOrHalt("truncate", () -> {
-            for (LogSegment segment : segments.values()) {
-                if (segment.getNextIndex() <= firstIndexKept) {
-                    deleteSegment(segment);
-                }
+            List<LogSegment> obsoleteSegments = segments.values().stream()
+                    .filter(segment -> segment.getNextIndex() <= firstIndexKept)
+                    .toList();
+            if (!obsoleteSegments.isEmpty()) {
+                closeUnlinkedSegments();
+            }
+            for (LogSegment segment : obsoleteSegments) {
+                unlinkedSegments.put(segment.getFirstIndex(), segment);
+                unlinkSegment(segment);
             }
         });
     }
@@ -165,7 +179,8 @@ final class SegmentedLogStorage implements LogStorage {
         return runOrHalt("truncate", () -> {
             for (LogSegment segment :
                     segments.tailMap(lastIndexKept, false).descendingMap().values()) {
-                deleteSegment(segment);
+                unlinkSegment(segment);
+                segment.close();
             }
             LogSegment last = findLastSegment();
             if (last != null) {
@@ -183,16 +198,24 @@ final class SegmentedLogStorage implements LogStorage {
     @Override
     public void shutdown() {
         runOrHalt("close", () -> {
+            closeUnlinkedSegments();
             for (LogSegment segment : segments.values()) {
                 segment.close();
             }
         });
     }
 
+    private void closeUnlinkedSegments() throws IOException {
+        for (LogSegment segment : unlinkedSegments.values()) {
+            segment.close();
+        }
+        unlinkedSegments.clear();
+    }
+
     /** Deletions are durable one by one, so that a crash leaves no gap. */
-    private void deleteSegment(LogSegment segment) throws IOException {
+    private void unlinkSegment(LogSegment segment) throws IOException {
         segments.remove(segment.getFirstIndex());
-        segment.delete();
+        segment.unlinkFile();
         DurableFiles.sync(directory);
     }
 

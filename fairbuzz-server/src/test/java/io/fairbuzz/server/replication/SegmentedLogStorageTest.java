@@ -116,6 +116,26 @@ class SegmentedLogStorageTest {
     }
 
     @Test
+    void servesAReadThatRacesWithAPrefixTruncation() throws IOException {
+        appendBatch(1, 20);
+        appendBatch(21, 40);
+        appendBatch(41, 41);
+
+        storage.truncatePrefix(21);
+        storage.truncatePrefix(22);
+
+        assertThat(storage.getFirstLogIndex()).isEqualTo(21);
+        assertThat(Directories.listFiles(directory)).hasSize(2);
+        assertThat(storage.getEntry(5)).isEqualTo(createEntry(5, "<5>"));
+
+        storage.truncatePrefix(41);
+
+        assertThat(storage.getEntry(5)).isNull();
+        assertThat(storage.getEntry(25)).isEqualTo(createEntry(25, "<25>"));
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    @Test
     void restoresAJointConfiguration() {
         LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
         entry.setId(new LogId(1, 1));
