@@ -9,6 +9,7 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.NotYetConnectedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,7 @@ final class FrameWriter {
         pipelineWrite = null;
         try {
             bytes.position(socket.send(bytes, 0, bytes.limit()));
-        } catch (IOException _) {
+        } catch (IOException | NotYetConnectedException _) {
             channel.close();
         }
         return !bytes.hasRemaining();
