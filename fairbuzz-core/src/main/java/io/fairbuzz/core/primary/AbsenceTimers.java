@@ -62,7 +62,7 @@ final class AbsenceTimers {
         }
         expired.forEach(Player::endReconnectWait);
         while (!seatExpiries.isEmpty() && seatExpiries.firstEntry().getValue() <= serviceTime) {
-            seatExpiries.pollFirstEntry().getKey().giveUpSeat();
+            seatExpiries.pollFirstEntry().getKey().releaseSeat();
         }
     }
 }

@@ -127,7 +127,7 @@ final class Player {
     void detachConnection(Attachment attachment, GatewayMessage.Detach detach) {
         removeAttachment(attachment);
         if (detach.leaving() && attachments.isEmpty()) {
-            giveUpSeat();
+            releaseSeat();
             return;
         }
         Round round = room.getRound();
@@ -219,7 +219,7 @@ final class Player {
     }
 
     /** Requires that no connection is attached. */
-    void giveUpSeat() {
+    void releaseSeat() {
         absence = Absence.NONE;
         context.absences.trackPlayer(this, false, false);
         context.pipeline.proposeRecord(new LogRecord.UnseatPlayer(room.id, id));

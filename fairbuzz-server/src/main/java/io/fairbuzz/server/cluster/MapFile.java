@@ -1,8 +1,8 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.replication.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -26,14 +26,8 @@ final class MapFile {
     static void writeSnapshot(Path directory, ClusterMap map) throws IOException {
         Path temporaryFile = directory.resolve(NAME + ".tmp");
         Files.write(temporaryFile, MapCodec.encodeChange(map.toSnapshot()));
-        syncPath(temporaryFile);
+        DurableFiles.sync(temporaryFile);
         Files.move(temporaryFile, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
-        syncPath(directory);
-    }
-
-    private static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
+        DurableFiles.sync(directory);
     }
 }

@@ -6,11 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** File operations whose results survive a power loss. */
-final class DurableFiles {
+public final class DurableFiles {
     private DurableFiles() {}
 
     /** Fsyncs a file or a directory. */
-    static void sync(Path path) throws IOException {
+    public static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }

@@ -94,10 +94,6 @@ public final class ShardHost implements AutoCloseable {
         }
     }
 
-    public Set<Integer> getRunningShards() {
-        return Set.copyOf(replicas.keySet());
-    }
-
     /** Returns the shards that have a directory, running or not. */
     public Set<Integer> listStoredShards() throws IOException {
         return Directories.listFiles(Files.createDirectories(directory)).stream()

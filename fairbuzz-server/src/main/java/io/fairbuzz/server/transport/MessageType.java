@@ -8,7 +8,6 @@ public enum MessageType {
     HOST_READ(4, true),
     CONTROL(5, false),
     ADMIN(6, false),
-    BACKUP(7, true),
     CLUSTER_STATUS(11, true),
     ROOM_ORDINAL(12, false),
     RAFT(16, false),

@@ -117,14 +117,14 @@ class NettyNodeTransportTest {
     void blockedBulkThreadDoesNotDelayOtherRequests() {
         CompletableFuture<Void> bulkStarted = new CompletableFuture<>();
         CompletableFuture<Void> bulkReleased = new CompletableFuture<>();
-        server.registerRequestHandler(MessageType.BACKUP, (_, payload) -> {
+        server.registerRequestHandler(MessageType.HOST_READ, (_, payload) -> {
             bulkStarted.complete(null);
             bulkReleased.join();
             return completedFuture(payload);
         });
         byte[] largePayload = new byte[8 << 20];
         new Random(1).nextBytes(largePayload);
-        CompletableFuture<byte[]> bulkResponse = client.request("server", MessageType.BACKUP, largePayload, TIMEOUT);
+        CompletableFuture<byte[]> bulkResponse = client.request("server", MessageType.HOST_READ, largePayload, TIMEOUT);
         assertThat(bulkStarted).succeedsWithin(TIMEOUT);
 
         assertThat(sendRequest("server", MessageType.CONTROL)).succeedsWithin(TIMEOUT);
