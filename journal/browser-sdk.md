@@ -51,7 +51,7 @@ updates. The server encodes with ZXing, and the page draws the rows.
 | Assumption | Source | Finding |
 |---|---|---|
 | `performance.now()` stops during sleep | MDN, `Performance.now` | True outside Windows, although the specification requires it to continue. Not reproduced on hardware |
-| `Event.timeStamp` shares its origin | MDN, `Event.timeStamp` | True. MDN gives 100 ms rounding for Firefox with `resistFingerprinting`, not the 16.7 ms we had assumed, so the sleep threshold is 250 ms. Such rounding would also exceed the server's 20 ms tolerance on a fast link; not tested |
+| `Event.timeStamp` shares its origin | MDN, `Event.timeStamp` | True. MDN gives 100 ms rounding for Firefox with `resistFingerprinting`, not the 16.7 ms we had assumed, so the sleep threshold is 250 ms. Firefox's source has 16.667 ms; see [library-review.md](library-review.md) |
 | Hidden tabs get no frames | MDN, `requestAnimationFrame`; trial above | True, and also for hidden iframes, so a 1 s timeout backs up `document.hidden` |
 | A reload keeps the seat | WHATWG WebSockets | The browser closes with 1001 |
 | A script can close without giving up the seat | WHATWG WebSockets | `close()` accepts only 1000 and 3000 to 4999, so the SDK uses 4000 |

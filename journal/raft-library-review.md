@@ -25,9 +25,9 @@ of 27 times that trial's snapshot threshold.
 Of the two other unreleased fixes, one is in a request processor that we do not use. The other releases a lock after an
 exception in `stepDown`, for which we found no trigger.
 
-Two weaknesses remain, and both stop a node rather than give a wrong answer. A leader that reads an entry for a lagging
-follower just as its segment is deleted reports a corrupt log. A snapshot file that is corrupted on the leader after it
-was loaded is copied, and stops the receiver.
+A leader that read an entry for a lagging follower just as its segment was deleted reported a corrupt log;
+[library-review.md](library-review.md) has the fix. One weakness remains, and it stops a node rather than give a wrong
+answer: a snapshot file that is corrupted on the leader after it was loaded is copied, and stops the receiver.
 
 RocksDB runs without a write-ahead log, so a checkpoint must flush the memtable. Its header documents that the default
 arguments always flush and that table files are hard-linked, and the Java binding passes the defaults (read in the

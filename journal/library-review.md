@@ -1,0 +1,50 @@
+# What we assume of Netty, RocksDB and Firefox
+
+These findings come from reading, not from failures. [raft-library-review.md](raft-library-review.md) covers SOFAJRaft.
+
+## Netty 4.2.21
+
+Read: the source jars of the transport, Unix socket and HTTP modules. For epoll, the bytecode of 4.2.21 and the source of
+an earlier 4.2 commit. `SslHandler`, `IdleStateHandler` and the native C code were not read.
+
+| Assumption | Finding |
+|---|---|
+| `runIo` runs once in each iteration, before the tasks | True. Tasks may then run for up to 1 s, so long work must be sliced |
+| The select strategy runs before each poll, and its count is processed without another poll | True for epoll and NIO |
+| Polls are level-triggered | True for sockets; `EPOLLET` is used only for the loop's own descriptors |
+| One event empties a socket | Reading ends at a short read or after 16 reads |
+| `Socket.send` returns 0 for a full buffer, and throws only `IOException` | **Mismatch.** `ENOTCONN` becomes the unchecked `NotYetConnectedException`, which would have halted the node. `FrameWriter` now closes the connection. We know no trigger |
+| A failure in `runIo` halts the node | Only in our part. The I/O handler logs its own exceptions and sleeps for 1 s. A failed non-blocking poll does not advance `DrainTracker` |
+| `HttpServerCodec` limits pipelining | It throws above 128 unanswered requests. Our host client sends at most 64 |
+| A channel can move to another loop | True: registration clears each handler's cached executor |
+
+## RocksDB 11.8.1
+
+Read: the Java source jar, and the checkpoint code in C++ at commits other than the release's tag.
+
+| Assumption | Finding |
+|---|---|
+| A checkpoint holds writes made without a write-ahead log | True: the binding passes the default threshold, which always flushes. `RocksStoreTest` shows it on 11.8.1 |
+| A failed flush fails the checkpoint | True, as a `RocksDBException`, which halts the node |
+| Table files are hard-linked | True, with a fallback to copying. Our own load has no fallback |
+| The target directory must not exist | True; hence the staging directory |
+| `close` may be repeated | True. It ignores errors, which is harmless for a working copy that is never reopened |
+| `close` is safe during another call | No, it frees the native object at once. `lifecycleLock` excludes that |
+
+## Reading a log segment during its deletion
+
+SOFAJRaft's `LogManagerImpl.getEntry` checks the index, releases its lock, reads, and treats a missing entry as
+corruption. Holding the lock across the read would block appends behind a lagging follower's disk reads. Instead,
+`truncatePrefix` unlinks segments and leaves them open until the next truncation that removes any. That costs one
+snapshot interval of disk space, about 8 MB.
+
+A read can still halt the node if its thread stalls between the check and the read across two such truncations, or
+across a loss of leadership and the truncation of that entry as a conflicting suffix.
+
+## Firefox with `resistFingerprinting`
+
+`nsRFPService::TimerResolution` returns the larger of 16.667 ms and a preference, not the 100 ms that MDN gives. But
+jitter rounds each timestamp up or down around a random midpoint, so the difference of two can be wrong by 33.3 ms,
+which exceeds the server's 20 ms tolerance. The round trip adds to the tolerance. Calculated, not measured, and without
+the browser's own delays: at most 1.7% of answers are refused with a round trip of 0, 0.26% at 5 ms, and none from
+13.4 ms. The tolerance is part of the protocol, so it stays, and the SDK's page lists the limit.
