@@ -88,3 +88,6 @@ eligible answers were refused, and the 32-server run, the only one that we read 
 missing deliveries. Each generator's tunnel had dropped 44,000 to 153,000 packets (the six servers that we checked: at
 most 2), so answers were delayed for longer than `max_link_delay_ms`, and hedging multiplied the connections. With 64
 generator machines, and a newer client, the drops and the failures were gone.
+
+On 16 servers the run did not finish: 40 of 64 workers had not joined all their players at the start, and about a fifth
+of the rulings were outstanding when we stopped it 29 s after the last question. Its history was not checked.
