@@ -62,7 +62,8 @@ final class RetryingTransport implements AutoCloseable {
 
     CompletableFuture<HostResponse> sendWithRetry(int firstNodeIndex, HostCall call) {
         NodePool pool = pools.get(firstNodeIndex);
-        return startRetryLoop(call, () -> pool.hasRecentFailure() ? selectNodeAfter(firstNodeIndex) : firstNodeIndex);
+        return startRetryLoop(
+                call, () -> pool.hasRecentFailure() ? selectFallbackNode(firstNodeIndex) : firstNodeIndex);
     }
 
     /** Completes with the first response that is not retryable, or with the last outcome at the retry timeout. */
@@ -79,6 +80,11 @@ final class RetryingTransport implements AutoCloseable {
     public void close() {
         unfinishedResults.forEach(result -> result.completeExceptionally(new IOException("the client is closed")));
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+
+    /** Skips a random number of nodes, because adjacent URLs often share a machine and so fail together. */
+    private int selectFallbackNode(int failedIndex) {
+        return selectNodeAfter(failedIndex + ThreadLocalRandom.current().nextInt(Math.max(1, pools.size() / 2)));
     }
 
     /** Prefers nodes without a recent failure. Returns {@code nodeIndex} itself only if it is the only node. */
@@ -150,7 +156,7 @@ final class RetryingTransport implements AutoCloseable {
         private void scheduleSuccessor(int attempt, int nodeIndex, long delayMs) {
             if (!result.isDone()) {
                 Future<?> timer = eventLoop.schedule(
-                        () -> startAttempt(attempt + 1, selectNodeAfter(nodeIndex)), delayMs, TimeUnit.MILLISECONDS);
+                        () -> startAttempt(attempt + 1, selectFallbackNode(nodeIndex)), delayMs, TimeUnit.MILLISECONDS);
                 result.whenComplete((_, _) -> timer.cancel(false));
             }
         }
