@@ -1,0 +1,63 @@
+# Large clusters: start-up, idle cost and failed runs
+
+Unless stated otherwise, the machines had 2 virtual cores, and their traffic passed through a user-space tunnel on those
+cores. Machines differed in speed by up to a factor of 2, and each figure is one run.
+
+## Many nodes on a small machine
+
+Ten nodes on each of five machines, one variant for each machine, all with `-Xmx256m`, measured 2 minutes after the start:
+
+| JVM | Ports open after | Idle CPU of a node | Resident size |
+|---|---|---|---|
+| ZGC, both compilers | 35 s | 4.9% | 248 MB |
+| Serial, both compilers | 33 s | 4.4% | 185 MB |
+| ZGC, C1 only | 24 s | 4.2% | 210 MB |
+| Serial, C1 only | 19 s | 3.2% | 155 MB |
+| The same with compact headers and 2 malloc arenas | 16 s | 2.9% | 154 MB |
+
+With 12,500 players that mixed cluster had over 200 elections. Eight nodes a machine with Serial, C1 and a 1,500 ms
+election timeout had 3 extra elections with 10,000 players. That became the dense profile, which idles at 1.6%.
+
+The defaults miss the idle target of 3%: ten nodes used 2.5% to 4.3%. On one of them the transport thread took 1.4%, the
+Raft threads 0.9%, and ZGC's director thread, which wakes 100 times a second, 0.65%. Slower Raft heartbeats or another
+collector would close the gap, at the price of failover time or pauses.
+
+## A wrong guess about memory
+
+We took the resident size for a node's memory. ZGC commits its initial heap, 1/64 of the machine's memory, as shared
+memory that is not resident until touched. So 100 nodes of "280 MB" exhausted a 125 GB machine. Nodes now start with
+`-Xms64m`, and the local launcher divides a quarter of the memory among them.
+
+After that, 100 nodes formed in 43 s on one 32-core machine and idled at 7.4% each. Other jobs shared that machine (load
+average over 100), so the load on them was inconclusive: with 10,000 players there was no violation, but one answer was
+refused after the generator itself had delayed it.
+
+## 1,000 nodes on 125 machines
+
+| Run | Players for each load machine | Result |
+|---|---|---|
+| 179,000 players, no fault | 11,900 | 3 of 15 workers failed, with 328 refused eligible answers and 3 wrong winners. All sampled cases were in the last of 10 rounds |
+| 250,000 players, one machine frozen | 16,700 | In the 10 of 15 workers that finished: 1,019 refused eligible answers, 15 wrong winners, 21 missing deliveries |
+| 250,000 players, 6 rounds, one machine frozen | 3,000 | Passed |
+
+The refusals were `late` and `excessive_delay`. In the sampled cases the reply came 2 to 18 s after the answer was
+written, and most players had reconnected several times. In the second run every load machine's tunnel dropped packets
+(35,000 to 280,000 each), and 9 workers ran out of file descriptors while hedging. So the likely cause is a real delay
+beyond the allowance on the players' side, which the checker cannot see because it was not injected. We did not read the
+server's evidence for those answers, and the third run also had newer code, so a server fault is not excluded.
+
+The second run reported 4,352 lost rulings as well. The sampled ones were read timeouts: the host client retried on the
+next URL in its list, the next seven were on the same frozen machine, and the checker gives up after one failed read.
+The client now retries on a random node. Its 1,522 protocol errors were close code 4001 in the sampled cases, probably
+from a worker that outlived the cluster and reached its successor, which had other keys.
+
+## One million players on 128 machines
+
+All joined in 40 s. The first burst took the server that we sampled to under 5% idle, with up to 23% of its CPU stolen.
+The 84 load machines, with 11,900 players each, lagged by 11.6 s at p99. Hedging then made 53 million reconnections, and
+the system did not settle within the 5 rounds. All 80,000 rulings were made and none was changed or lost, but 1.06 million
+of 3.73 million answers were refused, all but 10 after the generator had delayed them, and 135,653 deliveries were
+missing. The p99 service lag was 115 s, against 3.3 s for 250,000 players on 32 machines.
+
+The run says little about the service alone. A valid one needs about 3,000 players for each load machine. It does show
+that reconnections sustain an overload once it has begun.
