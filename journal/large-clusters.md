@@ -48,7 +48,7 @@ server's evidence for those answers, and the third run also had newer code, so a
 
 The second run reported 4,352 lost rulings as well. The sampled ones were read timeouts: the host client retried on the
 next URL in its list, the next seven were on the same frozen machine, and the checker gives up after one failed read.
-The client now retries on a random node. Its 1,522 protocol errors were close code 4001 in the sampled cases, probably
+The client now steps a third of the list ahead (the third run used a random step). Its 1,522 protocol errors were close code 4001 in the sampled cases, probably
 from a worker that outlived the cluster and reached its successor, which had other keys.
 
 ## One million players on 128 machines

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,10 +37,12 @@ final class RetryingTransport implements AutoCloseable {
     private final List<NodePool> pools = new ArrayList<>();
     private final Set<CompletableFuture<HostResponse>> unfinishedResults = ConcurrentHashMap.newKeySet();
     private final Duration retryTimeout;
+    private final int stride;
     private int rotationIndex;
 
     RetryingTransport(HostClientOptions options) {
         retryTimeout = options.retryTimeout();
+        stride = computeStride(options.nodeUrls().size());
         SslContext tlsContext = options.nodeUrls().stream().anyMatch(RetryingTransport::isHttps)
                 ? createTlsContext(options.trustedCertificatesFile())
                 : null;
@@ -62,8 +65,7 @@ final class RetryingTransport implements AutoCloseable {
 
     CompletableFuture<HostResponse> sendWithRetry(int firstNodeIndex, HostCall call) {
         NodePool pool = pools.get(firstNodeIndex);
-        return startRetryLoop(
-                call, () -> pool.hasRecentFailure() ? selectFallbackNode(firstNodeIndex) : firstNodeIndex);
+        return startRetryLoop(call, () -> pool.hasRecentFailure() ? selectNodeAfter(firstNodeIndex) : firstNodeIndex);
     }
 
     /** Completes with the first response that is not retryable, or with the last outcome at the retry timeout. */
@@ -82,20 +84,27 @@ final class RetryingTransport implements AutoCloseable {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 
-    /** Skips a random number of nodes, because adjacent URLs often share a machine and so fail together. */
-    private int selectFallbackNode(int failedIndex) {
-        return selectNodeAfter(failedIndex + ThreadLocalRandom.current().nextInt(Math.max(1, pools.size() / 2)));
+    /**
+     * Returns a step of about a third of the list that visits every node. Adjacent URLs often share a machine, and so
+     * fail together.
+     */
+    private static int computeStride(int nodeCount) {
+        int stride = Math.max(1, nodeCount / 3);
+        while (!BigInteger.valueOf(stride).gcd(BigInteger.valueOf(nodeCount)).equals(BigInteger.ONE)) {
+            stride++;
+        }
+        return stride;
     }
 
     /** Prefers nodes without a recent failure. Returns {@code nodeIndex} itself only if it is the only node. */
     private int selectNodeAfter(int nodeIndex) {
         for (int step = 1; step < pools.size(); step++) {
-            int candidateIndex = (nodeIndex + step) % pools.size();
+            int candidateIndex = (nodeIndex + step * stride) % pools.size();
             if (!pools.get(candidateIndex).hasRecentFailure()) {
                 return candidateIndex;
             }
         }
-        return (nodeIndex + 1) % pools.size();
+        return (nodeIndex + stride) % pools.size();
     }
 
     private static boolean isHttps(URI url) {
@@ -156,7 +165,7 @@ final class RetryingTransport implements AutoCloseable {
         private void scheduleSuccessor(int attempt, int nodeIndex, long delayMs) {
             if (!result.isDone()) {
                 Future<?> timer = eventLoop.schedule(
-                        () -> startAttempt(attempt + 1, selectFallbackNode(nodeIndex)), delayMs, TimeUnit.MILLISECONDS);
+                        () -> startAttempt(attempt + 1, selectNodeAfter(nodeIndex)), delayMs, TimeUnit.MILLISECONDS);
                 result.whenComplete((_, _) -> timer.cancel(false));
             }
         }
