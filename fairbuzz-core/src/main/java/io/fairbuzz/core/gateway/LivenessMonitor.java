@@ -159,7 +159,12 @@ final class LivenessMonitor {
             if (isIsolated() && !session.isAway()) {
                 session.excuseIsolation(now);
             }
-            if (silenceMicros > IDLE_TIMEOUT_MICROS) {
+            // After a one-way outage a client keeps its socket, which delivers frames while TCP backoff holds up its
+            // own.
+            long timeoutMicros = session.prober.isSilenceExcused()
+                    ? session.room.getSettings().maxLinkDelayMicros()
+                    : IDLE_TIMEOUT_MICROS;
+            if (silenceMicros > timeoutMicros) {
                 session.disconnect(DisconnectReason.IDLE_TIMEOUT);
             } else if (!session.isAway() && isAwayTimeoutExpired(session, drainedAt)) {
                 session.setAway(true);

@@ -6,7 +6,7 @@ public enum DisconnectReason {
     UNKNOWN_ROOM,
     /** This gateway cannot reach the room's primary (4002). */
     PRIMARY_UNREACHABLE,
-    /** The client has been silent for minutes (4002). */
+    /** The client has been silent for minutes, or for {@code max_link_delay} during an outage of this node (4002). */
     IDLE_TIMEOUT,
     /** A newer session holds the seat (4003). */
     SESSION_REPLACED,

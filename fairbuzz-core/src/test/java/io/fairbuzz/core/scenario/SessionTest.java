@@ -85,6 +85,18 @@ class SessionTest {
     }
 
     @Test
+    void connectionThatStaysSilentAfterAnOutageIsRedirectedAndAwaited() {
+        var other = shard.joinPlayer(shard.gatewayA, "other");
+        original.silent = true;
+        other.silent = true;
+        shard.advanceMillis(6000);
+        assertThat(original.frames).endsWith("close IDLE_TIMEOUT");
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(500);
+        assertThat(shard.joinPlayer(shard.gatewayB, "player").frames).containsExactly("welcome", "prompt 1");
+    }
+
+    @Test
     void leavingPlayerIsNotAwaited() {
         shard.openQuestion(1, 60_000);
         original.session.onClosed(true);
