@@ -67,6 +67,7 @@ this link model a frame queues behind a probe that was sent during a handoff. Th
 between them, and rooms with a vanished player (6%) push the median to the edge of that gap. Replaying a run's history with
 no service cost gave 55, 59, 73 and 82 ms at the 49th to 52nd percentiles. So the measured service lag (median 7 ms, p99
 30 ms) moves the median by much more than its size. Over ten populations, even the costless model is 13 ms from the oracle.
+Four valid runs on 5b1df3a gave gaps of 12, 17, 18 and 23 ms.
 Separate server and generator machines, about 4 ms apart, gave gaps of 32 and 21 ms on an earlier build.
 
 **At most 0.35% of mobile answers refused on the traces: 0.37%.** In one run with 264 refusals, 228 answers (0.33%) had been

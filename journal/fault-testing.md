@@ -56,14 +56,28 @@ The 15 faults were a power loss of one node and two of all nodes (18 and 2 ms af
 partitions (two-way, one-way, partial, and from the clients only), two slow disks and two clock steps. In all these runs
 the generator's p99 lag exceeded 10 ms, so their latencies are approximate.
 
-The failures of the last run:
+The failures of the last row:
 
 - **A wrong winner after a one-way cut from the clients to a node.** The cut lasted 8 s, but two sockets' uplinks stayed
   silent for 13.6 s, presumably in TCP backoff, while their downlinks worked. The evidence indicates that the clients kept
   those connections, because frames arrived on them, and closed their healthy ones. The gateway marked the players away
-  after the grace. Proposed: close such a connection with 4002 instead.
+  after the grace. Closing such a connection at the end of the grace doubled the room's wait, and failed `FailoverTest`.
+  5b1df3a closes it with 4002 after `max_link_delay`.
 - **A missed prompt shortly after a full restart.** A player on a 15 ms link needed 3.07 s to rejoin, and was away after
   3 s. The previous run had rejoins of 1.9 and 3.1 s at the same stage. The cause of that delay is unknown.
+
+Repeated once on 5b1df3a, each without a violation, wrong winner or refused eligible answer:
+
+| Run | Size |
+|---|---|
+| 20,000 players, 8 faults, 3 nodes and 6 nodes | 10 rounds each |
+| 200 random faults, the same seeds | 950,059 answers |
+| 13 faults on three four-core machines: power loss of one node and of all, two one-way cuts from the clients to one node and one to another, four other partitions, two slow disks, two clock steps | 350,714 answers |
+| The promise check, seeds 911 and 912, and 913 with 5 players | 58 of 58 checks each |
+| The simulation | 100,000 seeds |
+
+The third run is not the failed run's schedule, and its machines have twice the cores. So it does not show that the slow
+rejoin after a full restart is gone.
 
 ## What is still slow
 

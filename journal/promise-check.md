@@ -54,7 +54,9 @@ answers within a cutoff were ranked, none excused.
 
 ## Where the check was wrong
 
-These checks changed after they had failed. Nobody else has reviewed the changes.
+These checks changed after they had failed. A second model read this list, not the checks' code: the second and fourth
+follow the protocol, while the first and third make the check weaker. The pause comparison covers the first, and the
+third is a documented gap in P5.
 
 - **Delay estimates.** The first version blamed pauses for estimates of 3.8 s. The estimator multiplies a spike by 24, so
   100 ms of checker lag suffices. With 1,200 players, 38% of fiber estimates exceeded 600 ms on connections that never met
