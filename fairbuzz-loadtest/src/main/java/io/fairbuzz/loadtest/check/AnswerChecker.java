@@ -101,7 +101,8 @@ final class AnswerChecker {
                 addViolation(Violation.PROTOCOL_ERROR, "wrong elapsed_us or eligible in the prompt");
             }
             if (player.leftAt != 0
-                    && player.lastConnectedAt < Math.max(closedAt, record.writtenAt) + DELIVERY_GRACE_MICROS) {
+                    && player.lastConnectedAt < Math.max(closedAt, record.writtenAt) + DELIVERY_GRACE_MICROS
+                    && !hadTimeToRejoin()) {
                 return;
             }
             if (record.answered && record.reply == null) {
@@ -222,6 +223,16 @@ final class AnswerChecker {
                             formatTime(record.writtenAt),
                             formatTime(record.replyReadAt),
                             formatTime(closedAt));
+        }
+
+        /** Returns whether the room played a whole later question while the player was reconnecting, long before they left. */
+        private boolean hadTimeToRejoin() {
+            return room.questions.stream()
+                    .filter(later -> later.round > question.round
+                            && later.sentAt > player.lastConnectedAt
+                            && later.sentAt < player.leftAt)
+                    .mapToLong(later -> room.findFirstRulingReadAt(later.round))
+                    .anyMatch(readAt -> readAt != 0 && readAt + DELIVERY_GRACE_MICROS < player.leftAt);
         }
 
         /** A join is followed by the latest ruling only, so a long interruption can skip one. */

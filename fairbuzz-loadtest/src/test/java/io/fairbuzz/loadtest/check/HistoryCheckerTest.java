@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.loadtest.check.Findings.Counter;
 import io.fairbuzz.loadtest.history.PlayerRecord.Interruption;
+import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord.RulingRead;
 import io.fairbuzz.loadtest.history.RoomFixture;
 import io.fairbuzz.loadtest.workload.Workloads;
@@ -140,6 +141,21 @@ class HistoryCheckerTest {
         assertThat(checkHistory("").violations).isEmpty();
         fixture.getPlayer("b").lastConnectedAt = START_AT + 20_000_000;
         assertThat(checkHistory("").violations).containsOnlyKeys(Violation.MISSING_DELIVERY);
+    }
+
+    @Test
+    void playerWhoLeftWhileReconnectingIsOwedAReplyOnceTheRoomPlaysAgain() {
+        fixture.getRound("b").reply = null;
+        fixture.getPlayer("b").lastConnectedAt = START_AT + 300_000;
+        QuestionRecord later = new QuestionRecord();
+        later.round = 2;
+        later.sentAt = START_AT + 5_000_000;
+        fixture.room.questions.add(later);
+        fixture.getPlayer("a").getOrCreateRound(2).rulingReadAt = START_AT + 6_000_000;
+        fixture.getPlayer("b").leftAt = START_AT + 15_000_000;
+        assertThat(checkHistory("").violations).doesNotContainKey(Violation.SILENT_DROP);
+        fixture.getPlayer("b").leftAt = START_AT + 17_000_000;
+        assertThat(checkHistory("").violations).containsKey(Violation.SILENT_DROP);
     }
 
     @Test
