@@ -81,6 +81,10 @@ final class ConnectionProber {
         return lastFrameAt;
     }
 
+    boolean isSilent() {
+        return unansweredSince != NEVER;
+    }
+
     /** Returns for how long a ping has certainly been unanswered. */
     long getSilenceMicros(long drainedAt) {
         return unansweredSince == NEVER ? 0 : drainedAt - unansweredSince;

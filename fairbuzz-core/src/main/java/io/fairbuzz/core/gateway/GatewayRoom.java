@@ -145,6 +145,10 @@ final class GatewayRoom {
     private void reportExpiry(PlayerSession session, PromptDelivery delivery, boolean expired) {
         delivery.expiryReported = expired;
         link.sendMessage(new GatewayMessage.ReportExpiry(
-                session.handle, delivery.prompt.question(), expired, delivery.allowanceMicros));
+                session.handle,
+                delivery.prompt.question(),
+                expired,
+                session.prober.isSilent(),
+                delivery.allowanceMicros));
     }
 }

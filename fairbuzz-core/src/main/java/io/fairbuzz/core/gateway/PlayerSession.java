@@ -2,7 +2,9 @@ package io.fairbuzz.core.gateway;
 
 import io.fairbuzz.core.link.AnswerTiming;
 import io.fairbuzz.core.link.GatewayMessage;
+import io.fairbuzz.core.link.LinkTimeouts;
 import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.link.PromptAge;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Durations;
@@ -196,11 +198,13 @@ public final class PlayerSession {
     /**
      * Sends the connection's whole state on a new link.
      *
-     * @param mayHaveMoved whether the gateway was out of contact for so long that the client may have abandoned this connection
+     * @param outageMicros how long the gateway was out of contact with a primary
      */
-    void sendJoin(boolean mayHaveMoved) {
-        room.link.sendMessage(
-                new GatewayMessage.Join(handle, room.roomId, playerId, sessionHash, welcomed, away, lastRuling));
+    void sendJoin(long outageMicros) {
+        room.link.sendMessage(new GatewayMessage.Join(
+                handle, room.roomId, playerId, sessionHash, welcomed, away, lastRuling, getPromptAge(outageMicros)));
+        // After a long outage the client may have abandoned this connection.
+        boolean mayHaveMoved = outageMicros > LinkTimeouts.MAX_FRAME_GAP_MICROS;
         if (prober.isSilenceExcused() || (mayHaveMoved && !away)) {
             room.link.sendMessage(new GatewayMessage.ReportIsolation(handle));
         }
@@ -380,16 +384,17 @@ public final class PlayerSession {
                 handle, submission.id, submission.question, submission.answer, submission.timing, heldMicros));
     }
 
+    private PromptAge getPromptAge(long outageMicros) {
+        if (delivery == null) {
+            return PromptAge.NONE;
+        }
+        long micros = context.readClock() - delivery.chargedFrom - LinkTimeouts.addRetryDelay(outageMicros);
+        return new PromptAge(delivery.prompt.question(), Math.max(0, micros));
+    }
+
     private void detachIfSettled() {
         if (!open && submissions.isEmpty()) {
-            room.link.sendMessage(
-                    delivery == null
-                            ? new GatewayMessage.Detach(handle, leaving, 0, 0)
-                            : new GatewayMessage.Detach(
-                                    handle,
-                                    leaving,
-                                    delivery.prompt.question(),
-                                    context.readClock() - delivery.chargedFrom));
+            room.link.sendMessage(new GatewayMessage.Detach(handle, leaving, getPromptAge(0)));
             room.link.removeSession(this);
         }
     }

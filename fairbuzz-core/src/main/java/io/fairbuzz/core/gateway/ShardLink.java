@@ -57,7 +57,7 @@ final class ShardLink {
         sessions.put(session.handle, session);
 
         session.room.sessions.add(session);
-        session.sendJoin(false);
+        session.sendJoin(0);
     }
 
     void removeSession(PlayerSession session) {
@@ -155,8 +155,8 @@ final class ShardLink {
         epoch++;
         nextSentSequence = 0;
         nextReceivedSequence = 0;
-        boolean mayHaveMoved = getOutageMicros() > LinkTimeouts.MAX_FRAME_GAP_MICROS;
-        sessions.values().forEach(session -> session.sendJoin(mayHaveMoved));
+        long outageMicros = getOutageMicros();
+        sessions.values().forEach(session -> session.sendJoin(outageMicros));
     }
 
     /** Returns the link's silence plus the recent pauses, because a batch that was queued during a pause proves no contact. */

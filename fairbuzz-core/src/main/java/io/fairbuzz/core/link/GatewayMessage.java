@@ -17,6 +17,7 @@ public sealed interface GatewayMessage extends Encodable {
      *
      * @param welcomed whether this repeats a completed join, which must not displace another session
      * @param lastRuling the last question whose ruling the connection has received, or 0
+     * @param promptAge excludes the time that the gateway had no link
      */
     record Join(
             int handle,
@@ -25,7 +26,8 @@ public sealed interface GatewayMessage extends Encodable {
             long sessionHash,
             boolean welcomed,
             boolean away,
-            int lastRuling)
+            int lastRuling,
+            PromptAge promptAge)
             implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
@@ -36,7 +38,8 @@ public sealed interface GatewayMessage extends Encodable {
                     .writeNumber(sessionHash)
                     .writeBoolean(welcomed)
                     .writeBoolean(away)
-                    .writeNumber(lastRuling);
+                    .writeNumber(lastRuling)
+                    .writeValue(promptAge);
         }
     }
 
@@ -66,14 +69,18 @@ public sealed interface GatewayMessage extends Encodable {
 
     /**
      * The deadline has passed or, if not {@code expired}, a new delay sample has extended it.
+     *
+     * @param silent whether a ping is unanswered, so that the client may be replacing the connection
      */
-    record ReportExpiry(int handle, int question, boolean expired, long allowanceMicros) implements GatewayMessage {
+    record ReportExpiry(int handle, int question, boolean expired, boolean silent, long allowanceMicros)
+            implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(4)
                     .writeNumber(handle)
                     .writeNumber(question)
                     .writeBoolean(expired)
+                    .writeBoolean(silent)
                     .writeNumber(allowanceMicros);
         }
     }
@@ -89,16 +96,11 @@ public sealed interface GatewayMessage extends Encodable {
      * The connection has ended.
      *
      * @param leaving whether the client gave up the seat
-     * @param question the question whose prompt it got {@code promptAgeMicros} ago, or 0
      */
-    record Detach(int handle, boolean leaving, int question, long promptAgeMicros) implements GatewayMessage {
+    record Detach(int handle, boolean leaving, PromptAge promptAge) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(6)
-                    .writeNumber(handle)
-                    .writeBoolean(leaving)
-                    .writeNumber(question)
-                    .writeNumber(promptAgeMicros);
+            writer.writeByte(6).writeNumber(handle).writeBoolean(leaving).writeValue(promptAge);
         }
     }
 
@@ -134,7 +136,8 @@ public sealed interface GatewayMessage extends Encodable {
                         reader.readLong(),
                         reader.readBoolean(),
                         reader.readBoolean(),
-                        reader.readInt());
+                        reader.readInt(),
+                        PromptAge.read(reader));
             case 2 ->
                 new SubmitAnswer(
                         reader.readInt(),
@@ -144,9 +147,15 @@ public sealed interface GatewayMessage extends Encodable {
                         AnswerTiming.read(reader),
                         reader.readLong());
             case 3 -> new SubmitPass(reader.readInt(), reader.readInt(), reader.readInt());
-            case 4 -> new ReportExpiry(reader.readInt(), reader.readInt(), reader.readBoolean(), reader.readLong());
+            case 4 ->
+                new ReportExpiry(
+                        reader.readInt(),
+                        reader.readInt(),
+                        reader.readBoolean(),
+                        reader.readBoolean(),
+                        reader.readLong());
             case 5 -> new ReportAway(reader.readInt(), reader.readBoolean());
-            case 6 -> new Detach(reader.readInt(), reader.readBoolean(), reader.readInt(), reader.readLong());
+            case 6 -> new Detach(reader.readInt(), reader.readBoolean(), PromptAge.read(reader));
             case 7 -> new ReportIsolation(reader.readInt());
             case 8 -> new ReportOverload();
             default -> throw reader.createTagError(GatewayMessage.class);

@@ -19,7 +19,18 @@ public final class LinkTimeouts {
     /** How long a client waits for an overdue frame before it joins its next endpoint. */
     private static final long CLIENT_OVERDUE_MICROS = 1_000_000;
 
+    /** The longest pause between two connection attempts of a client. */
+    private static final long CLIENT_BACKOFF_MICROS = 1_000_000;
+
+    /** The longest time from the end of an outage until a client's next attempt. */
+    public static final long MAX_RETRY_DELAY_MICROS = CLIENT_OVERDUE_MICROS + CLIENT_BACKOFF_MICROS;
+
     private LinkTimeouts() {}
+
+    /** Returns the time that an outage can cost a client, whose timeouts and backoff grow with its length. */
+    public static long addRetryDelay(long outageMicros) {
+        return outageMicros + Math.min(outageMicros, MAX_RETRY_DELAY_MICROS);
+    }
 
     /** Returns how long a client needs at most to notice a silent gateway and reach another one. */
     public static long getReconnectGraceMicros(RoomSettings settings) {

@@ -9,8 +9,6 @@ import java.util.Set;
 
 /** Times the players who have lost a connection, on service time. */
 final class AbsenceTimers {
-    /** No grace ends until orphaned players have stopped returning for this long, because joins may be backlogged. */
-    private static final long JOIN_BACKLOG_MICROS = 2_000_000;
 
     private static final long SEAT_EXPIRY_MICROS = 300_000_000;
 
@@ -19,9 +17,6 @@ final class AbsenceTimers {
 
     /** Away players without a connection, with the expiry of their seats, earliest first. */
     private final LinkedHashMap<Player, Long> seatExpiries = new LinkedHashMap<>();
-
-    private long graceRestartedAt = Long.MIN_VALUE;
-    private long backlogEndsAt = Long.MIN_VALUE;
 
     AbsenceTimers(ServiceClock serviceClock) {
         this.serviceClock = serviceClock;
@@ -40,23 +35,11 @@ final class AbsenceTimers {
         }
     }
 
-    void recordOrphanReturn() {
-        backlogEndsAt = serviceClock.getServiceTime() + JOIN_BACKLOG_MICROS;
-    }
-
-    boolean isBacklogged() {
-        return serviceClock.getServiceTime() < backlogEndsAt;
-    }
-
-    void expireTimers(boolean acceptingPlayers) {
+    void expireTimers(long now) {
         long serviceTime = serviceClock.getServiceTime();
-        if (!acceptingPlayers) {
-            graceRestartedAt = serviceTime;
-        }
-        boolean backlogged = isBacklogged();
         List<Player> expired = new ArrayList<>();
         for (Player player : reconnecting) {
-            if (player.isReconnectOverdue(serviceTime, graceRestartedAt, backlogged)) {
+            if (player.isReconnectOverdue(now)) {
                 expired.add(player);
             }
         }

@@ -3,6 +3,7 @@ package io.fairbuzz.core.primary;
 import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.link.LinkTimeouts;
 import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.link.PromptAge;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.model.DisconnectReason;
@@ -16,6 +17,12 @@ import java.util.List;
  */
 final class Player {
     private static final int MAX_CONNECTION_COUNT = 3;
+
+    /** A gateway's failure, or its isolation from clients, is detected within this time. */
+    private static final long MAX_DETECTION_DELAY_MICROS = 5_000_000;
+
+    /** Outages extend the wait for a reconnect up to this length, so that a lasting overload cannot block a room. */
+    private static final long MAX_ABSENCE_MICROS = 60_000_000;
 
     /** Why a reconnect is expected. */
     private enum Absence {
@@ -34,6 +41,8 @@ final class Player {
 
     final UnexplainedDelayBucket delayBucket = new UnexplainedDelayBucket();
 
+    final ChargedTime chargedTime;
+
     /** Maintained by {@link Round}. */
     boolean awaited;
 
@@ -49,17 +58,10 @@ final class Player {
     /** Service time. */
     private long absentSince;
 
-    /** The time of the open question before this does not count against the player. */
-    private long chargedFrom = Long.MIN_VALUE;
-
-    private boolean lostTimeExcused;
-
-    /** Service time. Until then, a connection that ends may be a join that the client abandoned after an outage. */
-    private long recoveryEndsAt = Long.MIN_VALUE;
-
     Player(PrimaryContext context, PrimaryRoom room, Seat seat) {
         this.context = context;
         this.room = room;
+        this.chargedTime = new ChargedTime(context);
         this.id = seat.playerId();
         this.sessionHash = seat.sessionHash();
         this.away = seat.away();
@@ -76,8 +78,8 @@ final class Player {
 
     /** Starts the grace of a player whose connections a new primary does not know yet. */
     void awaitReplay() {
-        lostTimeExcused = !away;
         if (!away) {
+            chargedTime.startOutage(Long.MIN_VALUE, context.readClock());
             startAbsence(Absence.ORPHANED);
         }
         refreshPresence();
@@ -100,25 +102,22 @@ final class Player {
         attachments.add(attachment);
         link.attachments.put(join.handle(), attachment);
 
-        Round round = room.getRound();
-        if (round != null
-                && (lostTimeExcused
-                        || absence == Absence.ORPHANED
-                        || isRecovering()
-                        || context.wasInterruptedSince(getChargedFrom(round)))) {
-            chargedFrom = context.readClock();
-        }
-        if (lostTimeExcused) {
-            recoveryEndsAt =
-                    context.serviceClock.getServiceTime() + LinkTimeouts.getReconnectGraceMicros(room.settings);
-            if (absence == Absence.ORPHANED && !join.welcomed()) {
-                context.absences.recordOrphanReturn();
+        long now = context.readClock();
+        if (!join.welcomed()) {
+            if (absence == Absence.ORPHANED && chargedTime.isAwaitingReturn()) {
+                context.outages.recordRecovery(now);
             }
-        }
-        // A replayed connection that is away, or one of several, may be dead, and the live one lost with its gateway.
-        if (!join.welcomed() || !(hedged || join.away())) {
+            creditOutage(now);
+            // The client may already have abandoned this join.
+            chargedTime.endOutage(now + LinkTimeouts.getReconnectGraceMicros(room.settings));
             absence = Absence.NONE;
-            lostTimeExcused = false;
+        } else if (hedged || join.away()) {
+            // This replayed connection may be dead, and the live one lost with its gateway.
+            creditOutage(now);
+        } else {
+            limitChargedTime(join.promptAge(), 0, now);
+            chargedTime.endOutage(now);
+            absence = Absence.NONE;
         }
         refreshPresence();
         return attachment;
@@ -130,17 +129,28 @@ final class Player {
             releaseSeat();
             return;
         }
-        Round round = room.getRound();
-        if (round != null && round.getNumber() == detach.question()) {
-            chargedFrom = Math.max(chargedFrom, context.readClock() - detach.promptAgeMicros());
-        }
+        long now = context.readClock();
+        limitChargedTime(detach.promptAge(), Long.MAX_VALUE, now);
         if (!attachment.away && !detach.leaving()) {
-            startAbsence(
-                    (absence == Absence.ORPHANED || isRecovering() || context.isInterrupted())
-                            ? Absence.ORPHANED
-                            : Absence.DISCONNECTED);
+            startAbsence(chargedTime.isInOutage(now) ? Absence.ORPHANED : Absence.DISCONNECTED);
         }
         refreshPresence();
+    }
+
+    void setConnectionAway(Attachment attachment, boolean connectionAway) {
+        attachment.away = connectionAway;
+        if (connectionAway) {
+            awaitDelayedJoin();
+        }
+        refreshPresence();
+    }
+
+    /** Call when a connection times out: under overload, the join that replaces it may still be queued. */
+    void awaitDelayedJoin() {
+        if (absence == Absence.NONE && context.outages.isOverloaded(context.readClock())) {
+            startAbsence(Absence.DISCONNECTED);
+            refreshPresence();
+        }
     }
 
     void loseConnection(Attachment attachment) {
@@ -152,37 +162,35 @@ final class Player {
         }
     }
 
-    /** Awaits a reconnect, and gives the player the whole window from their next join. */
+    /** Awaits a reconnect. The time until then does not count against the player. */
     void startGrace() {
-        lostTimeExcused = true;
-        context.markInterruption();
+        long now = context.readClock();
+        chargedTime.startOutage(now - MAX_DETECTION_DELAY_MICROS, now);
+        context.recordOutage(0);
         startAbsence(Absence.ORPHANED);
         refreshPresence();
     }
 
-    /** Returns when the deadline and the lower bound of a rejoining player start. */
-    long getChargedFrom(Round round) {
-        return Math.max(chargedFrom, round.getOpenedLatest());
-    }
-
     /** Also ends the wait of the open question if a disconnected player's deadline has passed. */
-    boolean isReconnectOverdue(long serviceTime, long graceRestartedAt, boolean joinsBacklogged) {
-        if (absence == Absence.DISCONNECTED && context.isInterrupted()) {
-            // The client's next endpoint may be the node that has stalled.
-            absence = Absence.ORPHANED;
-        }
-        if (absence == Absence.ORPHANED) {
-            return !joinsBacklogged
-                    && serviceTime - Math.max(absentSince, graceRestartedAt)
-                            > LinkTimeouts.getReconnectGraceMicros(room.settings);
-        }
-        if (awaited) {
+    boolean isReconnectOverdue(long now) {
+        if (awaited && absence == Absence.DISCONNECTED) {
             room.refreshAwaited(this);
         }
-        return serviceTime - absentSince > room.settings.maxLinkDelayMicros();
+        long maxLinkDelayMicros = room.settings.maxLinkDelayMicros();
+        long timeoutMicros =
+                absence == Absence.ORPHANED ? LinkTimeouts.getReconnectGraceMicros(room.settings) : maxLinkDelayMicros;
+        boolean joinsRecovered =
+                now - context.outages.getDisturbedAt() > LinkTimeouts.MAX_RETRY_DELAY_MICROS + maxLinkDelayMicros;
+        return context.serviceClock.getServiceTime() - absentSince
+                > (joinsRecovered ? timeoutMicros : MAX_ABSENCE_MICROS);
     }
 
     void endReconnectWait() {
+        if (attachments.stream().anyMatch(attachment -> !attachment.away)) {
+            long now = context.readClock();
+            creditOutage(now);
+            chargedTime.endOutage(now);
+        }
         absence = Absence.NONE;
         refreshPresence();
     }
@@ -198,7 +206,7 @@ final class Player {
             case NONE -> false;
             case ORPHANED -> true;
             case DISCONNECTED ->
-                context.readClock() - getChargedFrom(round)
+                chargedTime.getMicros(round, context.readClock())
                         <= round.getCutoffMicros() + room.settings.maxLinkDelayMicros();
         };
     }
@@ -226,8 +234,19 @@ final class Player {
         room.removePlayer(this);
     }
 
-    private boolean isRecovering() {
-        return context.serviceClock.getServiceTime() < recoveryEndsAt;
+    private void creditOutage(long now) {
+        if (absence == Absence.ORPHANED || chargedTime.isInOutage(now)) {
+            chargedTime.creditOutage(room.getRound(), now);
+        }
+    }
+
+    /** {@code defaultMicros} is the limit if the connection has not had the open question's prompt. */
+    private void limitChargedTime(PromptAge promptAge, long defaultMicros, long now) {
+        Round round = room.getRound();
+        if (round != null) {
+            chargedTime.limitTo(
+                    promptAge.question() == round.getNumber() ? promptAge.micros() : defaultMicros, round, now);
+        }
     }
 
     private void startAbsence(Absence kind) {

@@ -75,7 +75,7 @@ final class Primary {
     void receiveProbe(long gatewayId) {
         GatewayLink link = links.get(gatewayId);
         if (link != null && !link.attachments.isEmpty()) {
-            context.markInterruption();
+            context.recordOutage(LinkTimeouts.STALL_MICROS);
         }
     }
 
@@ -84,11 +84,10 @@ final class Primary {
         if (now - tickedAt >= PrimaryContext.TICK_MICROS / 2) {
             tickedAt = now;
             checkLinks();
-            if (context.pipeline.isStalled(now) || context.absences.isBacklogged()) {
-                // Clients abandon joins that take too long.
-                context.markInterruption();
+            if (context.pipeline.isStalled(now) || !context.environment.isAcceptingPlayers()) {
+                context.recordOutage(LinkTimeouts.STALL_MICROS);
             }
-            context.absences.expireTimers(context.environment.isAcceptingPlayers());
+            context.absences.expireTimers(now);
         }
         context.changedRounds.removeIf(round -> round.processChanges(now));
         for (GatewayLink link = context.unflushedLinks.poll(); link != null; link = context.unflushedLinks.poll()) {
@@ -112,7 +111,7 @@ final class Primary {
             if (message instanceof GatewayMessage.Join join) {
                 joinRoom(link, join);
             } else if (message instanceof GatewayMessage.ReportOverload) {
-                context.markInterruption();
+                context.outages.recordOverload(context.readClock());
             }
             return;
         }
@@ -121,10 +120,7 @@ final class Primary {
             case GatewayMessage.SubmitAnswer answer -> player.room.receiveAnswer(attachment, answer);
             case GatewayMessage.SubmitPass pass -> player.room.receivePass(attachment, pass);
             case GatewayMessage.ReportExpiry expiry -> player.room.receiveExpiry(attachment, expiry);
-            case GatewayMessage.ReportAway report -> {
-                attachment.away = report.away();
-                player.refreshPresence();
-            }
+            case GatewayMessage.ReportAway report -> player.setConnectionAway(attachment, report.away());
             case GatewayMessage.ReportIsolation _ -> player.startGrace();
             case GatewayMessage.Detach detach -> player.detachConnection(attachment, detach);
             case GatewayMessage.Join _, GatewayMessage.ReportOverload _ ->
@@ -153,7 +149,7 @@ final class Primary {
                 continue;
             }
             if (link.getSilenceMicros() > LinkTimeouts.STALL_MICROS && !link.attachments.isEmpty()) {
-                context.markInterruption();
+                context.recordOutage(link.getSilenceMicros());
             }
             link.sendDueHeartbeat();
         }

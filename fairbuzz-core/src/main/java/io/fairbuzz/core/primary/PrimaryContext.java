@@ -27,6 +27,7 @@ final class PrimaryContext {
     final boolean readOnly;
     final CommitPipeline pipeline;
     final ServiceClock serviceClock;
+    final OutageClock outages;
     final AbsenceTimers absences;
     final Map<String, PrimaryRoom> rooms = new LinkedHashMap<>();
 
@@ -38,7 +39,6 @@ final class PrimaryContext {
 
     final Queue<GatewayLink> unflushedLinks = new ArrayDeque<>();
 
-    private long interruptedAt;
     private long settledAt;
 
     PrimaryContext(ReplicaEnvironment environment, ShardState state, long term, boolean readOnly) {
@@ -47,33 +47,26 @@ final class PrimaryContext {
         this.term = term;
         this.readOnly = readOnly;
         this.pipeline = new CommitPipeline(environment, term);
-        this.interruptedAt = environment.readClock();
-        this.settledAt = interruptedAt + SETTLE_MICROS;
-        this.serviceClock = new ServiceClock(interruptedAt, TICK_MICROS);
+        long now = environment.readClock();
+        this.settledAt = now + SETTLE_MICROS;
+        this.serviceClock = new ServiceClock(now, TICK_MICROS);
+        this.outages = new OutageClock(now);
         this.absences = new AbsenceTimers(serviceClock);
     }
 
     long readClock() {
         long now = environment.readClock();
-        if (serviceClock.advance(now) >= MIN_UNSETTLING_PAUSE_MICROS) {
-            interruptedAt = now;
+        long pauseMicros = serviceClock.advance(now);
+        if (pauseMicros >= MIN_UNSETTLING_PAUSE_MICROS) {
+            outages.recordOutage(pauseMicros, now);
             settledAt = now + SETTLE_MICROS;
         }
         return now;
     }
 
-    /** Records that the service, not a player's link, may be delaying players right now. */
-    void markInterruption() {
-        interruptedAt = readClock();
-    }
-
-    boolean wasInterruptedSince(long since) {
-        return interruptedAt >= since;
-    }
-
-    /** Returns whether the last tick found an interruption. */
-    boolean isInterrupted() {
-        return wasInterruptedSince(readClock() - 2 * TICK_MICROS);
+    /** Records that the service, not a player's link, may have delayed players for the last {@code durationMicros}. */
+    void recordOutage(long durationMicros) {
+        outages.recordOutage(durationMicros, readClock());
     }
 
     boolean isSettled(long now) {

@@ -134,6 +134,9 @@ final class PrimaryRoom {
         if (collecting != null) {
             attachment.expiredQuestion = message.expired() ? message.question() : 0;
             collecting.recordAllowance(message.allowanceMicros());
+            if (message.expired() && message.silent()) {
+                attachment.player.awaitDelayedJoin();
+            }
             collecting.refreshAwaited(attachment.player);
         }
     }

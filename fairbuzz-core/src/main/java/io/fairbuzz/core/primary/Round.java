@@ -26,6 +26,7 @@ final class Round {
     private final PrimaryContext context;
     private final PrimaryRoom room;
     private final QuestionAge age;
+    private final long lostMicrosAtOpening;
 
     /** The only state that players may be shown. */
     private final Question committed;
@@ -44,6 +45,7 @@ final class Round {
         this.context = context;
         this.room = room;
         this.age = age;
+        this.lostMicrosAtOpening = context.outages.getLostMicros();
         this.committed = committed;
         this.decided = committed.copy();
         this.maxAllowanceMicros = room.settings.minAllowanceMicros();
@@ -62,6 +64,10 @@ final class Round {
 
     long getOpenedLatest() {
         return age.openedLatest();
+    }
+
+    long getLostMicrosAtOpening() {
+        return lostMicrosAtOpening;
     }
 
     /** Returns whether the ruling has been proposed. */
@@ -97,7 +103,7 @@ final class Round {
                     participant.eligible(),
                     participant.sessionHash() != player.getSessionHash(),
                     age.getMinMicros(now),
-                    now - player.getChargedFrom(this),
+                    player.chargedTime.getMicros(this, now),
                     participant.passed(),
                     participant.judged()));
         }
@@ -268,6 +274,6 @@ final class Round {
     }
 
     private boolean wasInterrupted() {
-        return age.isInherited() || context.wasInterruptedSince(age.openedLatest());
+        return age.isInherited() || context.outages.hadOutageSince(age.openedLatest());
     }
 }

@@ -9,6 +9,7 @@ import io.fairbuzz.core.link.AnswerTiming;
 import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.link.GatewayPacket;
 import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.link.PromptAge;
 import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.Answer;
@@ -50,8 +51,8 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
         submitRequest(new HostRequest.CreateRoom(ShardFixture.ROOM, new RoomSettings(1_200_000, 3_000_000)));
         var random = new Random(1);
         var handles = new ArrayList<>(IntStream.range(0, PLAYER_COUNT).boxed().toList());
-        handles.forEach(handle -> sendMessage(
-                new GatewayMessage.Join(handle, ShardFixture.ROOM, "player-" + handle, 1, false, false, 0)));
+        handles.forEach(handle -> sendMessage(new GatewayMessage.Join(
+                handle, ShardFixture.ROOM, "player-" + handle, 1, false, false, 0, PromptAge.NONE)));
         for (int question = 1; question <= 8; question++) {
             longestStepNanos = 0;
             submitRequest(new HostRequest.OpenQuestion(
