@@ -1,11 +1,12 @@
 package io.fairbuzz.server.replication;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -32,6 +33,10 @@ final class LogSegment {
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 * 1024);
 
     private final Path file;
+
+    /** For reads, and guards its own file pointer. Interrupting a reader of {@link #channel} would close the file. */
+    private final RandomAccessFile reader;
+
     private final FileChannel channel;
     private final long firstIndex;
     private long fileBytes;
@@ -44,7 +49,8 @@ final class LogSegment {
     private LogSegment(Path file, long firstIndex) throws IOException {
         this.file = file;
         this.firstIndex = firstIndex;
-        channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        reader = new RandomAccessFile(file.toFile(), "rw");
+        channel = reader.getChannel();
         fileBytes = channel.size();
     }
 
@@ -186,8 +192,11 @@ final class LogSegment {
             offset = offsets[recordIndex];
             record = ByteBuffer.allocate(offsets[recordIndex + 1] - offset);
         }
-        while (record.hasRemaining()) {
-            if (channel.read(record, (long) offset + record.position()) < 0) {
+        synchronized (reader) {
+            reader.seek(offset);
+            try {
+                reader.readFully(record.array());
+            } catch (EOFException e) {
                 throw createCorruptionError(index);
             }
         }
@@ -211,8 +220,8 @@ final class LogSegment {
         channel.close();
     }
 
-    /** Removes the file's name. The records stay readable until {@link #close}. */
-    void unlinkFile() throws IOException {
+    void deleteFile() throws IOException {
+        close();
         Files.delete(file);
     }
 }

@@ -1,20 +1,25 @@
 package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.util.Utils;
 import io.fairbuzz.core.recovery.LogPosition;
@@ -96,10 +101,31 @@ final class RaftNode extends NodeImpl {
         return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     }
 
+    /** Returns a factory that gives this node {@code storage} and a {@link LockingLogManager} for it. */
+    JRaftServiceFactory createServiceFactory(SegmentedLogStorage storage) {
+        return new DefaultJRaftServiceFactory() {
+            @Override
+            public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+                return storage;
+            }
+
+            // The library's only callback between constructing its log manager and initializing it.
+            @Override
+            public LogEntryCodecFactory createLogEntryCodecFactory() {
+                LOG_MANAGER.set(RaftNode.this, new LockingLogManager(storage.getReadLock()));
+                return super.createLogEntryCodecFactory();
+            }
+        };
+    }
+
     @Override
     public boolean init(NodeOptions options) {
         GroupExecutor.registerGroup(getGroupId());
-        return ScopedValue.where(RaftTimers.STARTING_NODE, this).call(() -> super.init(options));
+        boolean initialized = ScopedValue.where(RaftTimers.STARTING_NODE, this).call(() -> super.init(options));
+        if (initialized && !(getLogManager() instanceof LockingLogManager)) {
+            throw new IllegalStateException("cannot replace the log manager; this class requires SOFAJRaft 1.4.1");
+        }
+        return initialized;
     }
 
     RaftState readState() {

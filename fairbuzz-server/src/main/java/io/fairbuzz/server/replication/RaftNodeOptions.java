@@ -1,11 +1,9 @@
 package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.StateMachine;
-import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
-import com.alipay.sofa.jraft.storage.LogStorage;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +19,7 @@ final class RaftNodeOptions extends NodeOptions {
     private final int stepDownTimeoutMillis;
 
     RaftNodeOptions(
+            RaftNode node,
             ReplicationContext context,
             Path directory,
             List<String> initialMembers,
@@ -41,13 +40,9 @@ final class RaftNodeOptions extends NodeOptions {
         setRpcInstallSnapshotTimeout((int) TimeUnit.DAYS.toMillis(1));
         setRaftOptions(createRaftOptions());
         int segmentBytes = Math.clamp(options.snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT, 1, MAX_SEGMENT_BYTES);
-        setServiceFactory(new DefaultJRaftServiceFactory() {
-            @Override
-            public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
-                return new SegmentedLogStorage(
-                        directory.resolve("log"), segmentBytes, context.meters(), context.onFatalError());
-            }
-        });
+        SegmentedLogStorage storage = new SegmentedLogStorage(
+                directory.resolve("log"), segmentBytes, context.meters(), context.onFatalError());
+        setServiceFactory(node.createServiceFactory(storage));
     }
 
     private static RaftOptions createRaftOptions() {

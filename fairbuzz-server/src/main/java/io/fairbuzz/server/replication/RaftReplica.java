@@ -56,7 +56,7 @@ final class RaftReplica implements ReplicatedLog {
         requestHandler = new RaftRequestHandler(node, context, recovery, executor);
         administrator = new GroupAdministrator(node, context, driver, executor);
         crashDetector = new LeaderCrashDetector(node, context.transport(), executor);
-        nodeOptions = new RaftNodeOptions(context, directory, initialMembers, driver, requestSender);
+        nodeOptions = new RaftNodeOptions(node, context, directory, initialMembers, driver, requestSender);
     }
 
     void start() throws IOException {

@@ -12,7 +12,6 @@ import io.fairbuzz.server.storage.Directories;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
-import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +21,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +38,13 @@ final class SegmentedLogStorage implements LogStorage {
     private final BiConsumer<String, Throwable> onFatalError;
     private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
 
-    /**
-     * Unlinked by the last {@link #truncatePrefix} that removed a segment, and still open. The library checks an index
-     * against the log's range, releases its lock and then reads, and reports a missing entry as corruption.
-     */
-    private final NavigableMap<Long, LogSegment> unlinkedSegments = new ConcurrentSkipListMap<>();
+    private final ReadWriteLock truncationLock = new ReentrantReadWriteLock();
 
     /** The library reads the last entry to find its term for every heartbeat and append. */
     private volatile List<LogEntry> lastBatch = List.of();
+
+    /** A status query may still read the last term of a closed replica. */
+    private volatile boolean closed;
 
     SegmentedLogStorage(
             Path directory, int segmentBytes, MeterRegistry meters, BiConsumer<String, Throwable> onFatalError) {
@@ -102,16 +103,14 @@ final class SegmentedLogStorage implements LogStorage {
             return batch.get((int) batchOffset);
         }
         Map.Entry<Long, LogSegment> segment = segments.floorEntry(index);
-        if (segment == null) {
-            segment = unlinkedSegments.floorEntry(index);
-        }
+
         try {
             byte[] payload = segment == null ? null : segment.getValue().readPayload(index);
             return payload == null ? null : V2Decoder.INSTANCE.decode(payload);
-        } catch (ClosedChannelException e) {
-            return null; // The segment was deleted or closed during the read.
         } catch (IOException e) {
-            halt("read", e);
+            if (!closed) {
+                halt("read", e);
+            }
             return null;
         }
     }
@@ -159,28 +158,25 @@ final class SegmentedLogStorage implements LogStorage {
 
     @Override
     public boolean truncatePrefix(long firstIndexKept) {
+        waitForReaders();
         return runOrHalt("truncate", () -> {
-            List<LogSegment> obsoleteSegments = segments.values().stream()
-                    .filter(segment -> segment.getNextIndex() <= firstIndexKept)
-                    .toList();
-            if (!obsoleteSegments.isEmpty()) {
-                closeUnlinkedSegments();
-            }
-            for (LogSegment segment : obsoleteSegments) {
-                unlinkedSegments.put(segment.getFirstIndex(), segment);
-                unlinkSegment(segment);
+            for (LogSegment segment : segments.values()) {
+                if (segment.getNextIndex() <= firstIndexKept) {
+                    deleteSegment(segment);
+                }
             }
         });
     }
 
     @Override
     public boolean truncateSuffix(long lastIndexKept) {
+        // Cleared before the wait, because the library then overwrites the ID of the batch's last entry.
         lastBatch = List.of();
+        waitForReaders();
         return runOrHalt("truncate", () -> {
             for (LogSegment segment :
                     segments.tailMap(lastIndexKept, false).descendingMap().values()) {
-                unlinkSegment(segment);
-                segment.close();
+                deleteSegment(segment);
             }
             LogSegment last = findLastSegment();
             if (last != null) {
@@ -197,25 +193,30 @@ final class SegmentedLogStorage implements LogStorage {
 
     @Override
     public void shutdown() {
+        closed = true;
         runOrHalt("close", () -> {
-            closeUnlinkedSegments();
             for (LogSegment segment : segments.values()) {
                 segment.close();
             }
         });
     }
 
-    private void closeUnlinkedSegments() throws IOException {
-        for (LogSegment segment : unlinkedSegments.values()) {
-            segment.close();
-        }
-        unlinkedSegments.clear();
+    /** Returns a lock that delays every truncation which starts while it is held. */
+    Lock getReadLock() {
+        return truncationLock.readLock();
+    }
+
+    /** Later readers need no exclusion: the library narrows its own index range before it truncates the storage. */
+    @SuppressWarnings("LockNotBeforeTry")
+    private void waitForReaders() {
+        truncationLock.writeLock().lock();
+        truncationLock.writeLock().unlock();
     }
 
     /** Deletions are durable one by one, so that a crash leaves no gap. */
-    private void unlinkSegment(LogSegment segment) throws IOException {
+    private void deleteSegment(LogSegment segment) throws IOException {
         segments.remove(segment.getFirstIndex());
-        segment.unlinkFile();
+        segment.deleteFile();
         DurableFiles.sync(directory);
     }
 

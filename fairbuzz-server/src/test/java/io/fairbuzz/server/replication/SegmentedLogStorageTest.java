@@ -54,7 +54,7 @@ class SegmentedLogStorageTest {
         storage.shutdown();
     }
 
-    private static LogEntry createEntry(long index, String data) {
+    static LogEntry createEntry(long index, String data) {
         LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
         entry.setId(new LogId(index, 1));
         entry.setData(ByteBuffer.wrap(data.getBytes(StandardCharsets.UTF_8)));
@@ -116,23 +116,32 @@ class SegmentedLogStorageTest {
     }
 
     @Test
-    void servesAReadThatRacesWithAPrefixTruncation() throws IOException {
+    void prefixTruncationDeletesOnlyWholeSegments() throws IOException {
         appendBatch(1, 20);
         appendBatch(21, 40);
         appendBatch(41, 41);
 
-        storage.truncatePrefix(21);
         storage.truncatePrefix(22);
 
         assertThat(storage.getFirstLogIndex()).isEqualTo(21);
         assertThat(Directories.listFiles(directory)).hasSize(2);
-        assertThat(storage.getEntry(5)).isEqualTo(createEntry(5, "<5>"));
-
-        storage.truncatePrefix(41);
-
         assertThat(storage.getEntry(5)).isNull();
         assertThat(storage.getEntry(25)).isEqualTo(createEntry(25, "<25>"));
         assertThat(fatalErrors).isEmpty();
+    }
+
+    @Test
+    void interruptedReaderLeavesTheSegmentOpen() {
+        appendBatch(1, 2);
+        appendBatch(3, 3);
+
+        Thread.currentThread().interrupt();
+        LogEntry entry = storage.getEntry(1);
+        assertThat(Thread.interrupted()).isTrue();
+        appendBatch(4, 4);
+
+        assertThat(fatalErrors).isEmpty();
+        assertThat(entry).isEqualTo(createEntry(1, "<1>"));
     }
 
     @Test
