@@ -2,6 +2,7 @@ package io.fairbuzz.cli.fairness;
 
 import static io.fairbuzz.cli.fairness.Policy.MAX_LINK_DELAY_MICROS;
 
+import io.fairbuzz.core.timing.JitterDetector;
 import io.fairbuzz.loadtest.link.PlayerLink;
 import io.fairbuzz.loadtest.workload.Draws;
 import io.fairbuzz.loadtest.workload.QuestionRules;
@@ -12,7 +13,6 @@ final class PlayerModel {
 
     private static final long OVERDUE_PROBE_MICROS = 250_000;
     private static final long FAST_LINK_MICROS = 40_000;
-    private static final long LONG_AWAY_TIMEOUT_MICROS = 15_000_000;
 
     /** The player's part in one question. Both times are set when the input happens. */
     static final class Response {
@@ -41,6 +41,7 @@ final class PlayerModel {
     private final long playerKey;
     private final PlayerLink link;
     private final DelayPredictor predictor;
+    private final JitterDetector jitter = new JitterDetector();
     private final long probePhaseMicros;
     private long probePostponedUntil = -NEVER;
     private Response response = new Response(-NEVER);
@@ -106,9 +107,7 @@ final class PlayerModel {
         long allowanceMicros = policy.rule() == Policy.Rule.CAP_IF_RESPONSIVE && !silent
                 ? MAX_LINK_DELAY_MICROS
                 : response.allowanceMicros;
-        boolean hasLongTimeout =
-                policy.rule() == Policy.Rule.LONG_AWAY_TIMEOUT && allowanceMicros == MAX_LINK_DELAY_MICROS;
-        long awayAt = unansweredSince + (hasLongTimeout ? LONG_AWAY_TIMEOUT_MICROS : MAX_LINK_DELAY_MICROS);
+        long awayAt = unansweredSince + jitter.getAwayTimeoutMicros(MAX_LINK_DELAY_MICROS);
         return Math.min(response.promptSentAt + windowMicros + allowanceMicros, awayAt);
     }
 
@@ -160,6 +159,10 @@ final class PlayerModel {
         sendDownlink(() -> sendUplink(() -> {
             if (timed) {
                 timedProbePending = false;
+                if (policy.rule() != Policy.Rule.PREDICTION_ONLY) {
+                    long rttMicros = events.getTimeMicros() - sentAt;
+                    jitter.addSample(rttMicros, rttMicros);
+                }
                 addSample(sentAt);
             }
         }));
@@ -189,7 +192,8 @@ final class PlayerModel {
     private void raiseAllowance() {
         boolean hasFloor = policy.rule() != Policy.Rule.NO_FLOOR_IF_FAST || maxRttMicros >= FAST_LINK_MICROS;
         long floorMicros = Math.max(response.allowanceMicros, hasFloor ? policy.minAllowanceMicros() : 0);
-        response.allowanceMicros =
-                Math.clamp(predictor.predictDelayMicros(events.getTimeMicros()), floorMicros, MAX_LINK_DELAY_MICROS);
+        response.allowanceMicros = jitter.isUnstable()
+                ? MAX_LINK_DELAY_MICROS
+                : Math.clamp(predictor.predictDelayMicros(events.getTimeMicros()), floorMicros, MAX_LINK_DELAY_MICROS);
     }
 }

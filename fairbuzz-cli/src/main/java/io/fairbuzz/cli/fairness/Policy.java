@@ -24,7 +24,7 @@ record Policy(
             ofRule("Fairbuzz", Rule.EVIDENCE),
             ofRule("Oracle", Rule.ORACLE));
 
-    /** Each differs from Fairbuzz only as its name says. */
+    /** Each differs from Fairbuzz only as its name says. Those of {@link #ofPredictor} also lack the jitter rule. */
     static final List<Policy> VARIANTS = List.of(
             ofPredictor("No estimator, always 1,200 ms", DelayPredictor.None::new, 1200),
             ofPredictor("No estimator, always 3,000 ms", DelayPredictor.None::new, 3000),
@@ -32,6 +32,7 @@ record Policy(
             ofPredictor("1.5 x decaying peak", DelayPredictor.DecayingPeak::new, 1200),
             ofPredictor("Quantile histogram", DelayPredictor.QuantileHistogram::new, 1200),
             ofPredictor("Two-state model", DelayPredictor.TwoState::new, 1200),
+            ofPredictor("Peak with a spike term", DelayPredictor.Production::new, 1200),
             ofPredictor("No floor: mean + 4 deviations", DelayPredictor.MeanAndDeviation::new, 0),
             ofPredictor("No floor: 1.5 x decaying peak", DelayPredictor.DecayingPeak::new, 0),
             ofPredictor("No floor: quantile histogram", DelayPredictor.QuantileHistogram::new, 0),
@@ -42,7 +43,6 @@ record Policy(
             ofRule("No window for a silent player", Rule.SKIP_WINDOW_IF_SILENT),
             ofRule("No floor for a fast link", Rule.NO_FLOOR_IF_FAST),
             ofRule("3,000 ms for a responsive player", Rule.CAP_IF_RESPONSIVE),
-            ofRule("Away after 15 s for a link with spikes", Rule.LONG_AWAY_TIMEOUT),
             ofProbeInterval(250),
             ofProbeInterval(1000),
             ofProbeInterval(5000),
@@ -67,8 +67,8 @@ record Policy(
         NO_FLOOR_IF_FAST,
         /** {@link #EVIDENCE}, but a player with any frame since the prompt gets the cap. */
         CAP_IF_RESPONSIVE,
-        /** {@link #EVIDENCE}, but a player whose allowance is the cap is away only after 15 s of silence. */
-        LONG_AWAY_TIMEOUT
+        /** {@link #EVIDENCE}, but an unstable link is treated like any other. */
+        PREDICTION_ONLY
     }
 
     static Policy ofRule(String name, Rule rule) {
@@ -76,7 +76,7 @@ record Policy(
     }
 
     static Policy ofPredictor(String name, Supplier<DelayPredictor> predictor, long minAllowanceMillis) {
-        return new Policy(name, Rule.EVIDENCE, predictor, minAllowanceMillis * 1000, PROBE_INTERVAL_MICROS);
+        return new Policy(name, Rule.PREDICTION_ONLY, predictor, minAllowanceMillis * 1000, PROBE_INTERVAL_MICROS);
     }
 
     private static Policy ofProbeInterval(long intervalMillis) {

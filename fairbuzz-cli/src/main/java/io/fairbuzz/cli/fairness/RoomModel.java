@@ -93,7 +93,7 @@ final class RoomModel {
             case MEDIAN_RTT -> () -> windowEndAt + medianRttMicros;
             case WORST_RTT -> () -> Math.min(windowEndAt + worstRttMicros, latestCloseAt);
             // The oracle's close is known only in hindsight: scoreRound moves this one there.
-            case ORACLE, EVIDENCE, SKIP_WINDOW_IF_SILENT, NO_FLOOR_IF_FAST, CAP_IF_RESPONSIVE, LONG_AWAY_TIMEOUT ->
+            case ORACLE, EVIDENCE, SKIP_WINDOW_IF_SILENT, NO_FLOOR_IF_FAST, CAP_IF_RESPONSIVE, PREDICTION_ONLY ->
                 () -> findMaximum(PlayerModel::getAwaitedUntil);
         };
     }
