@@ -2,7 +2,9 @@ package io.fairbuzz.core.gateway;
 
 import io.fairbuzz.core.link.LinkTimeouts;
 import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.timing.DelayEstimator;
+import io.fairbuzz.core.timing.JitterDetector;
 
 /** The pings of one connection: its delay estimate and how long it has been silent. */
 final class ConnectionProber {
@@ -11,6 +13,7 @@ final class ConnectionProber {
 
     final DelayEstimator estimator = new DelayEstimator();
 
+    private final JitterDetector jitter = new JitterDetector();
     private int lastPingId;
 
     /** The oldest unanswered ping, or 0. Only that one is timed. */
@@ -23,8 +26,8 @@ final class ConnectionProber {
     /** When the first ping after the last received frame was sent. */
     private long unansweredSince = NEVER;
 
-    private boolean silenceExcused;
-    private long excusedStallMicros;
+    private boolean isolated;
+    private long creditedStallMicros;
 
     ConnectionProber(long now) {
         lastFrameAt = now;
@@ -45,36 +48,46 @@ final class ConnectionProber {
     void recordPong(long id, long arrivedEarliest, long arrivedLatest) {
         if (timedPingId != 0 && id >= timedPingId) {
             if (id == timedPingId) {
-                estimator.addSample(
-                        arrivedLatest, arrivedEarliest - timedSentLatest, arrivedLatest - timedSentEarliest);
+                long minMicros = arrivedEarliest - timedSentLatest;
+                long maxMicros = arrivedLatest - timedSentEarliest;
+                estimator.addSample(arrivedLatest, minMicros, maxMicros);
+                jitter.addSample(minMicros, maxMicros);
             }
             timedPingId = 0;
         }
     }
 
+    long getAllowanceMicros(long now, RoomSettings settings) {
+        return jitter.isUnstable() ? settings.maxLinkDelayMicros() : estimator.getAllowanceMicros(now, settings);
+    }
+
+    long getAwayTimeoutMicros(RoomSettings settings) {
+        return jitter.getAwayTimeoutMicros(settings.maxLinkDelayMicros());
+    }
+
     void recordFrame(long arrivedLatest) {
         lastFrameAt = arrivedLatest;
         unansweredSince = NEVER;
-        silenceExcused = false;
-        excusedStallMicros = 0;
+        isolated = false;
+        creditedStallMicros = 0;
     }
 
     /** Attributes the silence until the next frame to the service. */
-    void excuseSilence() {
-        silenceExcused = true;
+    void markIsolated() {
+        isolated = true;
     }
 
-    void excuseStall(long micros) {
-        excusedStallMicros += micros;
+    void creditStall(long micros) {
+        creditedStallMicros += micros;
     }
 
     /** Returns for how long the whole node has been stalled since this connection's last frame. */
-    long getExcusedStallMicros() {
-        return excusedStallMicros;
+    long getCreditedStallMicros() {
+        return creditedStallMicros;
     }
 
-    boolean isSilenceExcused() {
-        return silenceExcused;
+    boolean isIsolated() {
+        return isolated;
     }
 
     long getLastFrameAt() {

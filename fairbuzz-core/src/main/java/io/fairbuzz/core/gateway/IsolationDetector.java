@@ -1,7 +1,9 @@
 package io.fairbuzz.core.gateway;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,8 +20,8 @@ public final class IsolationDetector {
 
     private static final long PROOF_VALIDITY_MICROS = 100_000;
 
-    /** A single connection's silence may always be its own. */
-    private static final int MIN_CONNECTION_COUNT = 2;
+    /** A single player's silence may always be their own, or deliberate. */
+    private static final int MIN_PLAYER_COUNT = 2;
 
     /** A node with fewer connections needs all of them to be silent. */
     private static final int MIN_SILENT_COUNT = 4;
@@ -38,14 +40,32 @@ public final class IsolationDetector {
         ISOLATED
     }
 
-    /** Omits connections that are away. A silent one is overdue if its earlier round trips do not explain the silence. */
-    record Census(int connectionCount, int silentCount, int overdueCount, int activeCount, int responsiveCount) {}
+    /**
+     * Omits connections that are away. A silent one is overdue if its earlier round trips do not explain the silence.
+     *
+     * @param distinctPlayers filled by {@link #addDistinctPlayer}
+     */
+    record Census(
+            int connectionCount,
+            int silentCount,
+            int overdueCount,
+            int activeCount,
+            int responsiveCount,
+            List<PlayerSession> distinctPlayers) {}
 
     private final Map<Long, Census> censusByGateway = new HashMap<>();
     private final Set<Long> gatewaysAskedToProbe = new HashSet<>();
-    private int connectionCount;
+    private boolean hasSeveralPlayers;
     private long lastFrameAt = Long.MIN_VALUE;
     private boolean suspected;
+
+    /** Collects connections of different players, but no more than a verdict needs. */
+    static void addDistinctPlayer(List<PlayerSession> distinctPlayers, PlayerSession session) {
+        if (distinctPlayers.size() < MIN_PLAYER_COUNT
+                && distinctPlayers.stream().noneMatch(session::hasSamePlayer)) {
+            distinctPlayers.add(session);
+        }
+    }
 
     synchronized long getLastFrameAt() {
         return lastFrameAt;
@@ -61,7 +81,7 @@ public final class IsolationDetector {
      * connections probed. An outage that begins just before a deadline is detected only after it.
      */
     synchronized boolean confirmReachable(long deadline) {
-        if (connectionCount < MIN_CONNECTION_COUNT || (!suspected && lastFrameAt >= deadline - PROOF_VALIDITY_MICROS)) {
+        if (!hasSeveralPlayers || (!suspected && lastFrameAt >= deadline - PROOF_VALIDITY_MICROS)) {
             return true;
         }
         gatewaysAskedToProbe.addAll(censusByGateway.keySet());
@@ -71,7 +91,8 @@ public final class IsolationDetector {
     /** Replaces the gateway's counts and returns the verdict for the whole process. */
     synchronized Verdict reportCensus(long gatewayId, Census census) {
         censusByGateway.put(gatewayId, census);
-        connectionCount = 0;
+        List<PlayerSession> distinctPlayers = new ArrayList<>();
+        int connectionCount = 0;
         int silentCount = 0;
         int overdueCount = 0;
         int activeCount = 0;
@@ -82,9 +103,11 @@ public final class IsolationDetector {
             overdueCount += part.overdueCount();
             activeCount += part.activeCount();
             responsiveCount += part.responsiveCount();
+            part.distinctPlayers().forEach(session -> addDistinctPlayer(distinctPlayers, session));
         }
-        int requiredCount = Math.clamp(connectionCount, MIN_CONNECTION_COUNT, MIN_SILENT_COUNT);
-        suspected = silentCount >= Math.max(requiredCount, MIN_SILENT_RATIO * activeCount);
+        hasSeveralPlayers = distinctPlayers.size() == MIN_PLAYER_COUNT;
+        int requiredCount = Math.clamp(connectionCount, MIN_PLAYER_COUNT, MIN_SILENT_COUNT);
+        suspected = hasSeveralPlayers && silentCount >= Math.max(requiredCount, MIN_SILENT_RATIO * activeCount);
         if (!suspected) {
             boolean probeNeeded = gatewaysAskedToProbe.remove(gatewayId) || (overdueCount > 0 && activeCount == 0);
             return probeNeeded ? Verdict.SUSPECTED : Verdict.CONNECTED;

@@ -37,7 +37,7 @@ final class LivenessMonitor {
 
     private IsolationDetector.Verdict verdict = IsolationDetector.Verdict.CONNECTED;
     private long scannedAt;
-    private long stallExcusedUntil = Long.MIN_VALUE;
+    private long stallCreditedUntil = Long.MIN_VALUE;
 
     LivenessMonitor(GatewayContext context, IsolationDetector isolation) {
         this.context = context;
@@ -76,17 +76,17 @@ final class LivenessMonitor {
             sessions.removeIf(session -> !session.isOpen());
             verdict = isolation.reportCensus(context.gatewayId, countConnections(drainedAt));
             if (verdict == IsolationDetector.Verdict.STALLED) {
-                excuseStall(now);
+                creditStall(now);
             }
             checkConnections(now, drainedAt);
         }
     }
 
-    private void excuseStall(long now) {
+    private void creditStall(long now) {
         long startedAt = Math.max(isolation.getLastFrameAt(), now - IsolationDetector.RESPONSIVE_MICROS);
-        long since = Math.min(now, Math.max(startedAt, stallExcusedUntil));
-        sessions.forEach(session -> session.excuseStall(since, now));
-        stallExcusedUntil = now;
+        long since = Math.min(now, Math.max(startedAt, stallCreditedUntil));
+        sessions.forEach(session -> session.creditStall(since, now));
+        stallCreditedUntil = now;
     }
 
     private void schedulePing(PlayerSession session, long dueAt) {
@@ -122,9 +122,13 @@ final class LivenessMonitor {
         int overdueCount = 0;
         int activeCount = 0;
         int responsiveCount = 0;
+        List<PlayerSession> distinctPlayers = new ArrayList<>();
         for (PlayerSession session : sessions) {
             if (session.isOpen() && !session.isAway()) {
-                connectionCount += session.isWelcomed() ? 1 : 0;
+                if (session.isWelcomed()) {
+                    connectionCount++;
+                    IsolationDetector.addDistinctPlayer(distinctPlayers, session);
+                }
                 long idleMicros = drainedAt - session.prober.getLastFrameAt();
                 if (session.prober.getSilenceMicros(drainedAt) >= IsolationDetector.SILENCE_MICROS) {
                     silentCount++;
@@ -134,17 +138,19 @@ final class LivenessMonitor {
                 responsiveCount += idleMicros < IsolationDetector.RESPONSIVE_MICROS ? 1 : 0;
             }
         }
-        return new IsolationDetector.Census(connectionCount, silentCount, overdueCount, activeCount, responsiveCount);
+        return new IsolationDetector.Census(
+                connectionCount, silentCount, overdueCount, activeCount, responsiveCount, distinctPlayers);
     }
 
     /** A silence that may be the node's own outage gets the whole reconnect grace. */
     private boolean isAwayTimeoutExpired(PlayerSession session, long drainedAt) {
         RoomSettings settings = session.room.getSettings();
         long silenceMicros = session.prober.getSilenceMicros(drainedAt);
-        long overdueMicros = silenceMicros - session.prober.getExcusedStallMicros() - settings.maxLinkDelayMicros();
-        return silenceMicros > LinkTimeouts.getReconnectGraceMicros(settings)
+        long timeoutMicros = session.prober.getAwayTimeoutMicros(settings);
+        long overdueMicros = silenceMicros - session.prober.getCreditedStallMicros() - timeoutMicros;
+        return silenceMicros > Math.max(timeoutMicros, LinkTimeouts.getReconnectGraceMicros(settings))
                 || (overdueMicros > 0
-                        && !session.prober.isSilenceExcused()
+                        && !session.prober.isIsolated()
                         && context.isolation.confirmReachable(drainedAt - overdueMicros));
     }
 
@@ -157,13 +163,12 @@ final class LivenessMonitor {
 
             long silenceMicros = session.prober.getSilenceMicros(drainedAt);
             if (isIsolated() && !session.isAway()) {
-                session.excuseIsolation(now);
+                session.creditIsolation(now);
             }
             // After a one-way outage a client keeps its socket, which delivers frames while TCP backoff holds up its
             // own.
-            long timeoutMicros = session.prober.isSilenceExcused()
-                    ? session.room.getSettings().maxLinkDelayMicros()
-                    : IDLE_TIMEOUT_MICROS;
+            long timeoutMicros =
+                    session.prober.isIsolated() ? session.room.getSettings().maxLinkDelayMicros() : IDLE_TIMEOUT_MICROS;
             if (silenceMicros > timeoutMicros) {
                 session.disconnect(DisconnectReason.IDLE_TIMEOUT);
             } else if (!session.isAway() && isAwayTimeoutExpired(session, drainedAt)) {

@@ -138,6 +138,11 @@ public final class PlayerSession {
         }
     }
 
+    /** Any thread may call this. */
+    boolean hasSamePlayer(PlayerSession other) {
+        return playerId.equals(other.playerId) && room.roomId.equals(other.room.roomId);
+    }
+
     boolean isOpen() {
         return open;
     }
@@ -169,17 +174,17 @@ public final class PlayerSession {
     }
 
     /** Postpones the deadline, the lower bound and the away timeout by the time from {@code since} to {@code now}. */
-    void excuseStall(long since, long now) {
-        prober.excuseStall(now - since);
+    void creditStall(long since, long now) {
+        prober.creditStall(now - since);
         if (delivery != null) {
             delivery.chargedFrom = Math.min(now, delivery.chargedFrom + now - since);
         }
     }
 
     /** Restarts the deadline and the lower bound: the prompt or the answer may be held up by the node's own network. */
-    void excuseIsolation(long now) {
-        if (!prober.isSilenceExcused()) {
-            prober.excuseSilence();
+    void creditIsolation(long now) {
+        if (!prober.isIsolated()) {
+            prober.markIsolated();
             room.link.sendMessage(new GatewayMessage.ReportIsolation(handle));
         }
         if (delivery != null) {
@@ -205,7 +210,7 @@ public final class PlayerSession {
                 handle, room.roomId, playerId, sessionHash, welcomed, away, lastRuling, getPromptAge(outageMicros)));
         // After a long outage the client may have abandoned this connection.
         boolean mayHaveMoved = outageMicros > LinkTimeouts.MAX_FRAME_GAP_MICROS;
-        if (prober.isSilenceExcused() || (mayHaveMoved && !away)) {
+        if (prober.isIsolated() || (mayHaveMoved && !away)) {
             room.link.sendMessage(new GatewayMessage.ReportIsolation(handle));
         }
         if (joinCompleted) {
@@ -238,7 +243,7 @@ public final class PlayerSession {
             LivenessMonitor.postponePing(this, sentEarliest);
         }
         delivery = new PromptDelivery(prompt, false, sentEarliest, context.readClock());
-        delivery.allowanceMicros = prober.estimator.getAllowanceMicros(delivery.sentLatest, room.getSettings());
+        delivery.allowanceMicros = prober.getAllowanceMicros(delivery.sentLatest, room.getSettings());
         if (recipient.eligible()) {
             room.awaitResponse(this, delivery);
         }
@@ -323,7 +328,7 @@ public final class PlayerSession {
     private boolean acceptFrame(long arrivedEarliest, long arrivedLatest) {
         if (open) {
             context.serviceClock.advance(arrivedLatest);
-            if (prober.isSilenceExcused() && delivery != null) {
+            if (prober.isIsolated() && delivery != null) {
                 // TCP retransmission ends an outage at a different time for each connection.
                 delivery.chargedFrom = arrivedLatest;
             }
@@ -341,7 +346,7 @@ public final class PlayerSession {
     private void raiseAllowance(long now) {
         if (delivery != null && delivery.awaited) {
             delivery.allowanceMicros =
-                    Math.max(delivery.allowanceMicros, prober.estimator.getAllowanceMicros(now, room.getSettings()));
+                    Math.max(delivery.allowanceMicros, prober.getAllowanceMicros(now, room.getSettings()));
             room.withdrawExpiry(this, delivery, now);
         }
     }

@@ -30,7 +30,7 @@ final class Player {
         /** The client's connection ended: the wait is {@code max_link_delay}, and counts against the player. */
         DISCONNECTED,
         /** The gateway or its link was lost: the wait is the reconnect grace, and does not count. */
-        ORPHANED
+        GATEWAY_LOST
     }
 
     final PrimaryRoom room;
@@ -80,7 +80,7 @@ final class Player {
     void awaitReplay() {
         if (!away) {
             chargedTime.startOutage(Long.MIN_VALUE, context.readClock());
-            startAbsence(Absence.ORPHANED);
+            startAbsence(Absence.GATEWAY_LOST);
         }
         refreshPresence();
     }
@@ -104,7 +104,7 @@ final class Player {
 
         long now = context.readClock();
         if (!join.welcomed()) {
-            if (absence == Absence.ORPHANED && chargedTime.isAwaitingReturn()) {
+            if (absence == Absence.GATEWAY_LOST && chargedTime.isAwaitingReturn()) {
                 context.outages.recordRecovery(now);
             }
             creditOutage(now);
@@ -132,7 +132,7 @@ final class Player {
         long now = context.readClock();
         limitChargedTime(detach.promptAge(), Long.MAX_VALUE, now);
         if (!attachment.away && !detach.leaving()) {
-            startAbsence(chargedTime.isInOutage(now) ? Absence.ORPHANED : Absence.DISCONNECTED);
+            startAbsence(chargedTime.isInOutage(now) ? Absence.GATEWAY_LOST : Absence.DISCONNECTED);
         }
         refreshPresence();
     }
@@ -162,12 +162,20 @@ final class Player {
         }
     }
 
+    void receiveIsolationReport() {
+        Round round = room.getRound();
+        if (round != null) {
+            round.recordIsolation(this);
+        }
+        startGrace();
+    }
+
     /** Awaits a reconnect. The time until then does not count against the player. */
-    void startGrace() {
+    private void startGrace() {
         long now = context.readClock();
         chargedTime.startOutage(now - MAX_DETECTION_DELAY_MICROS, now);
         context.recordOutage(0);
-        startAbsence(Absence.ORPHANED);
+        startAbsence(Absence.GATEWAY_LOST);
         refreshPresence();
     }
 
@@ -177,8 +185,9 @@ final class Player {
             room.refreshAwaited(this);
         }
         long maxLinkDelayMicros = room.settings.maxLinkDelayMicros();
-        long timeoutMicros =
-                absence == Absence.ORPHANED ? LinkTimeouts.getReconnectGraceMicros(room.settings) : maxLinkDelayMicros;
+        long timeoutMicros = absence == Absence.GATEWAY_LOST
+                ? LinkTimeouts.getReconnectGraceMicros(room.settings)
+                : maxLinkDelayMicros;
         boolean joinsRecovered =
                 now - context.outages.getDisturbedAt() > LinkTimeouts.MAX_RETRY_DELAY_MICROS + maxLinkDelayMicros;
         return context.serviceClock.getServiceTime() - absentSince
@@ -204,7 +213,7 @@ final class Player {
         }
         return switch (absence) {
             case NONE -> false;
-            case ORPHANED -> true;
+            case GATEWAY_LOST -> true;
             case DISCONNECTED ->
                 chargedTime.getMicros(round, context.readClock())
                         <= round.getCutoffMicros() + room.settings.maxLinkDelayMicros();
@@ -235,7 +244,7 @@ final class Player {
     }
 
     private void creditOutage(long now) {
-        if (absence == Absence.ORPHANED || chargedTime.isInOutage(now)) {
+        if (absence == Absence.GATEWAY_LOST || chargedTime.isInOutage(now)) {
             chargedTime.creditOutage(room.getRound(), now);
         }
     }

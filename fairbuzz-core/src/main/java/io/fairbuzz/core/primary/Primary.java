@@ -57,7 +57,7 @@ final class Primary {
         GatewayLink link = links.get(gatewayId);
         if (batch.sequence() == 0 && (link == null || batch.epoch() > link.epoch)) {
             if (link != null) {
-                orphanPlayers(link);
+                dropAttachments(link);
             }
             link = new GatewayLink(context, fromNodeId, gatewayId, batch.epoch());
             links.put(gatewayId, link);
@@ -121,7 +121,7 @@ final class Primary {
             case GatewayMessage.SubmitPass pass -> player.room.receivePass(attachment, pass);
             case GatewayMessage.ReportExpiry expiry -> player.room.receiveExpiry(attachment, expiry);
             case GatewayMessage.ReportAway report -> player.setConnectionAway(attachment, report.away());
-            case GatewayMessage.ReportIsolation _ -> player.startGrace();
+            case GatewayMessage.ReportIsolation _ -> player.receiveIsolationReport();
             case GatewayMessage.Detach detach -> player.detachConnection(attachment, detach);
             case GatewayMessage.Join _, GatewayMessage.ReportOverload _ ->
                 throw new IllegalStateException("the link already has the handle of " + message);
@@ -144,7 +144,7 @@ final class Primary {
             GatewayLink link = iterator.next();
             if (link.getSilenceMicros() > LinkTimeouts.GATEWAY_LOST_MICROS) {
                 iterator.remove();
-                orphanPlayers(link);
+                dropAttachments(link);
                 link.sendReset();
                 continue;
             }
@@ -155,7 +155,7 @@ final class Primary {
         }
     }
 
-    private static void orphanPlayers(GatewayLink link) {
+    private static void dropAttachments(GatewayLink link) {
         for (Attachment attachment : List.copyOf(link.attachments.values())) {
             attachment.player.loseConnection(attachment);
         }

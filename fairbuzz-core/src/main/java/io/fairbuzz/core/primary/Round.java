@@ -14,14 +14,19 @@ import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.timing.ReactionBounds;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One open question on its primary: judges each answer, announces the cutoff, and closes when nobody is awaited. */
 final class Round {
     private static final long CUTOFF_NOTICE_INTERVAL_MICROS = 50_000;
+
+    /** The only players of a node can feign its isolation together, and would otherwise keep a question open. */
+    private static final int MAX_ISOLATION_COUNT = 10;
 
     private final PrimaryContext context;
     private final PrimaryRoom room;
@@ -34,6 +39,7 @@ final class Round {
     /** {@link #committed} plus the proposed records. */
     private final Question decided;
 
+    private final Map<String, Integer> isolationCountsByPlayer = new HashMap<>();
     private int awaitedCount;
     private boolean closed;
     private long maxAllowanceMicros;
@@ -145,13 +151,20 @@ final class Round {
         }
     }
 
+    void recordIsolation(Player player) {
+        isolationCountsByPlayer.merge(player.id, 1, Integer::sum);
+    }
+
     void recordAllowance(long allowanceMicros) {
         maxAllowanceMicros = Math.max(maxAllowanceMicros, allowanceMicros);
     }
 
     /** Nobody is awaited once the round is closed, so each round starts with every {@link Player#awaited} false. */
     void refreshAwaited(Player player) {
-        boolean awaited = !closed && decided.isUndecided(player.id) && player.isWithinDeadline(this);
+        boolean awaited = !closed
+                && decided.isUndecided(player.id)
+                && player.isWithinDeadline(this)
+                && isolationCountsByPlayer.getOrDefault(player.id, 0) <= MAX_ISOLATION_COUNT;
         if (player.awaited != awaited) {
             player.awaited = awaited;
             awaitedCount += awaited ? 1 : -1;

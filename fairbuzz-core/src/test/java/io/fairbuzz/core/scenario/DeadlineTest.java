@@ -56,6 +56,21 @@ class DeadlineTest {
     }
 
     @Test
+    void unstableLinkIsAwaitedThroughALongStall() {
+        for (int ping = 0; ping < 8; ping++) {
+            mobile.pongDelayMillis = ping % 2 == 0 ? 90 : 50;
+            shard.advanceMillis(2000);
+        }
+        mobile.silent = true;
+        shard.advanceMillis(9000);
+        answerOnFiber(1);
+        shard.advanceMillis(2500);
+        mobile.sendAnswer(250);
+        shard.advanceMillis(0);
+        assertThat(fiber.frames).endsWith("ruling 1 winner=mobile RANKED");
+    }
+
+    @Test
     void gatewayPauseDoesNotCountAgainstAnAnswerReadAfterIt() {
         answerOnFiber(1);
         long pausedAt = shard.now;

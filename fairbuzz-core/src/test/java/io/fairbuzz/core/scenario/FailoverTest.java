@@ -158,6 +158,33 @@ class FailoverTest {
     }
 
     @Test
+    void onePlayerCannotFeignAnIsolationWithTwoConnections() {
+        shard.openQuestion(1, 10_000);
+        shard.joinPlayer(shard.gatewayA, "first").silent = true;
+        first.silent = true;
+        shard.advanceMillis(4500);
+        var hedge = shard.joinPlayer(shard.gatewayB, "first");
+        hedge.sendAnswer(200);
+        shard.advanceMillis(100);
+        assertThat(hedge.frames).endsWith("refusal EXCESSIVE_DELAY");
+    }
+
+    @Test
+    void twoPlayersCannotKeepAQuestionOpenByFeigningIsolations() {
+        var accomplice = shard.joinPlayer(shard.gatewayA, "accomplice");
+        shard.openQuestion(1, 5000);
+        second.session.onPass(1, shard.now, shard.now);
+        first.silent = true;
+        accomplice.silent = true;
+        for (int attempt = 0; attempt < 12; attempt++) {
+            shard.advanceMillis(7000);
+            shard.joinPlayer(shard.gatewayA, "first").silent = true;
+            shard.joinPlayer(shard.gatewayA, "accomplice").silent = true;
+        }
+        assertThat(second.frames).endsWith("ruling 1 winner=null NO_ANSWER");
+    }
+
+    @Test
     void briefOutageOfAllConnectionsIsNotChargedToThePlayers() {
         var others = IntStream.range(0, 100)
                 .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
