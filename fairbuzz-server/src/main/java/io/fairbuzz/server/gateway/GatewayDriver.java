@@ -25,9 +25,6 @@ final class GatewayDriver implements PlayerService {
     /** A packet beyond this count is dropped; the core detects the gap and replays. */
     private static final int INBOX_CAPACITY = 65_536;
 
-    /** Packets write prompts synchronously, so they yield to socket reads after this long. */
-    private static final long PACKET_SLICE_MICROS = 1_000;
-
     /** A tick visits every link and open room, so a busy loop does not tick in every iteration. */
     private static final long MIN_TICK_INTERVAL_MICROS = 2_000;
 
@@ -39,6 +36,7 @@ final class GatewayDriver implements PlayerService {
     private record InboundPacket(String fromNodeId, int shard, ReplicaPacket packet) {}
 
     private final Queue<InboundPacket> inbox = new LinkedBlockingQueue<>(INBOX_CAPACITY);
+    private final Backlog inboxBacklog = new Backlog();
     private final Set<JoinedPlayer> players = new HashSet<>();
     private final FramePrefixCache prefixCache = new FramePrefixCache();
     private final GatewayEventLoop loop;
@@ -88,9 +86,10 @@ final class GatewayDriver implements PlayerService {
         // In a burst only ticks flush, because each batch wakes another thread.
         boolean inBurst = loop.getWriteScheduler().hasBacklog();
         deliverPackets(nowMicros);
+        inboxBacklog.recordTurn(!inbox.isEmpty(), nowMicros);
         if (nowMicros - tickedAtMicros >= MIN_TICK_INTERVAL_MICROS) {
             tickedAtMicros = nowMicros;
-            if (loop.isOverloaded(nowMicros)) {
+            if (loop.isOverloaded(nowMicros) || inboxBacklog.isOverloaded(nowMicros)) {
                 gateway.reportOverload();
             }
             tickIntervalMicros = gateway.tick(drainedUntilMicros, nowMicros < busyUntilMicros);
@@ -145,14 +144,16 @@ final class GatewayDriver implements PlayerService {
         }
     }
 
+    /** Packets write prompts synchronously, so they yield to socket reads after a time slice. */
     private void deliverPackets(long startMicros) {
+        long sliceMicros = inboxBacklog.getSliceMicros(startMicros);
         for (InboundPacket inbound = inbox.poll(); inbound != null; inbound = inbox.poll()) {
             if (inbound.packet() instanceof ReplicaPacket.Batch batch
                     && !batch.messages().isEmpty()) {
                 busyUntilMicros = startMicros + BUSY_MICROS;
             }
             gateway.receivePacket(inbound.fromNodeId(), inbound.shard(), inbound.packet());
-            if (GatewayEventLoop.getNowMicros() - startMicros >= PACKET_SLICE_MICROS) {
+            if (GatewayEventLoop.getNowMicros() - startMicros >= sliceMicros) {
                 return;
             }
         }

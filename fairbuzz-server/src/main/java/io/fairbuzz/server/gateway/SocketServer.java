@@ -55,6 +55,7 @@ final class SocketServer implements AutoCloseable {
                 .group(eventLoops)
                 .channel(useEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(new AcceptQueueMonitor())
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_ALLOCATOR)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override

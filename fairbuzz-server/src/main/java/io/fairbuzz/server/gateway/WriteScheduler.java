@@ -10,7 +10,7 @@ import java.util.Queue;
  * in a burst it waits for the ruling's write or for its deadline.
  */
 final class WriteScheduler {
-    private static final long SLICE_MICROS = 1_000;
+
     private static final long EARLY_WRITE_INTERVAL_MICROS = 4_000;
     private static final int EARLY_WRITE_BURST = 128;
 
@@ -25,6 +25,7 @@ final class WriteScheduler {
     private final Queue<FrameWriter> urgentWriters = new ArrayDeque<>();
     private final Queue<FrameWriter> bulkWriters = new ArrayDeque<>();
     private final Queue<DeferredWrite> deferredWrites = new PriorityQueue<>();
+    private final Backlog dueWrites = new Backlog();
 
     /** The token bucket of writes before their deadline: it is empty while this time is in the future. */
     private long nextEarlyWriteMicros = Long.MIN_VALUE;
@@ -57,11 +58,13 @@ final class WriteScheduler {
     boolean writeSlice() {
         long startMicros = GatewayEventLoop.getNowMicros();
         boolean hasWritten = false;
-        for (long nowMicros = startMicros;
-                nowMicros - startMicros < SLICE_MICROS && writeNext(nowMicros);
-                nowMicros = GatewayEventLoop.getNowMicros()) {
+        long endMicros = startMicros + dueWrites.getSliceMicros(startMicros);
+        long nowMicros = startMicros;
+        while (nowMicros < endMicros && writeNext(nowMicros)) {
             hasWritten = true;
+            nowMicros = GatewayEventLoop.getNowMicros();
         }
+        dueWrites.recordTurn(nowMicros >= endMicros, nowMicros);
         return hasWritten;
     }
 
