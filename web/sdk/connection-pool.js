@@ -4,6 +4,8 @@ import { Connection } from './connection.js';
 const MAX_CONNECTION_COUNT = 3;
 const HEDGE_OVERDUE_MS = 1000;
 const DISCARD_OVERDUE_MS = 6000;
+const MAX_DISCARD_OVERDUE_MS = 24_000;
+const MIN_PROOF_INTERVAL_MS = 1000;
 const CHECK_INTERVAL_MS = 100;
 const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 1000;
@@ -20,6 +22,7 @@ const CLOSE_CODE_REPLACED = 4003;
  * @typedef {object} Session
  * @property {() => Join} createJoin
  * @property {() => boolean} isReplaced Whether a newer session of this player is known to exist.
+ * @property {() => boolean} isSettled Whether no question is open and no answer awaits its reply.
  * @property {(message: ServerMessage) => void} onMessage
  * @property {(state: ConnectionState) => void} onStateChange
  */
@@ -34,6 +37,9 @@ export class ConnectionPool {
   #session;
   #lastEndpoint = '';
   #failureCount = 0;
+  #discardOverdueMs = DISCARD_OVERDUE_MS;
+  /** @type {Map<Connection, number>} The first ping of each connection since the last join or open question. */
+  #firstPingTimesMs = new Map();
   #isStopped = false;
   #lastCheckAtMs = performance.now();
   #checkTimer = setInterval(() => this.#checkOverdueConnections(), CHECK_INTERVAL_MS);
@@ -89,6 +95,7 @@ export class ConnectionPool {
       onClose: (code) => this.#handleClose(connection, code),
     });
     this.#connections.add(connection);
+    this.#firstPingTimesMs.clear();
   }
 
   /** Round robin that prefers an unused endpoint. A used one may be a load balancer, so it is worth a second join. */
@@ -105,7 +112,30 @@ export class ConnectionPool {
    */
   #handleMessage(connection, message) {
     if (connection.isWelcomed) this.#setState('connected');
+    if (message.type === 'welcome') this.#discardOverdueMs = DISCARD_OVERDUE_MS;
     if (!this.#isStopped) this.#session.onMessage(message);
+    if (!this.#session.isSettled()) this.#firstPingTimesMs.clear();
+    else if (message.type === 'ping') this.#closeSurplusConnections(connection);
+  }
+
+  /**
+   * Each connection costs the server pings, so surplus ones prolong the overload that caused them. One ping does not
+   * prove `connection` alive, because it may have been in flight when its node failed.
+   * @param {Connection} connection
+   */
+  #closeSurplusConnections(connection) {
+    const firstPingAtMs = this.#firstPingTimesMs.get(connection) ?? performance.now();
+    this.#firstPingTimesMs.set(connection, firstPingAtMs);
+    if (performance.now() - firstPingAtMs < MIN_PROOF_INTERVAL_MS) return;
+    for (const other of this.#connections) {
+      if (other !== connection) this.#discardConnection(other);
+    }
+  }
+
+  /** @param {Connection} connection */
+  #discardConnection(connection) {
+    connection.close(CLOSE_CODE_KEEP_SEAT);
+    this.#connections.delete(connection);
   }
 
   /**
@@ -137,9 +167,12 @@ export class ConnectionPool {
 
   #checkOverdueConnections() {
     for (const connection of this.#connections) {
-      if (this.#getOverdueMs(connection) >= DISCARD_OVERDUE_MS) {
-        connection.close(CLOSE_CODE_KEEP_SEAT);
-        this.#connections.delete(connection);
+      if (this.#getOverdueMs(connection) >= (connection.isWelcomed ? DISCARD_OVERDUE_MS : this.#discardOverdueMs)) {
+        this.#discardConnection(connection);
+        // With a fixed timeout, no join would complete while the server's queue is longer than that.
+        if (!connection.isWelcomed) {
+          this.#discardOverdueMs = Math.min(1.5 * this.#discardOverdueMs, MAX_DISCARD_OVERDUE_MS);
+        }
       }
     }
     this.#ensureResponsiveConnection();

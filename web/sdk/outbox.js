@@ -1,6 +1,8 @@
 /** @import { Answer } from './messages.js' */
 
-const RESEND_INTERVAL_MS = 1000;
+const FIRST_RESEND_MS = 1000;
+// The server owes each copy a frame, so copies at a fixed rate would add to the overload that delays the reply.
+const MAX_RESEND_INTERVAL_MS = 6000;
 const MAX_PENDING_ANSWER_COUNT = 8;
 
 /** Resends each answer until the server replies to it, also after its question has closed. */
@@ -30,11 +32,16 @@ export class Outbox {
     this.#answers = this.#answers.filter((answer) => answer.question !== question);
   }
 
-  flush() {
+  /** @param {number} intervalMs The time until the next copy. */
+  flush(intervalMs = FIRST_RESEND_MS) {
     clearTimeout(this.#resendTimer);
     if (this.#answers.length === 0) return;
     for (const answer of this.#answers) this.#send(answer);
-    this.#resendTimer = setTimeout(() => this.flush(), RESEND_INTERVAL_MS);
+    this.#resendTimer = setTimeout(() => this.flush(Math.min(2 * intervalMs, MAX_RESEND_INTERVAL_MS)), intervalMs);
+  }
+
+  isEmpty() {
+    return this.#answers.length === 0;
   }
 
   clear() {

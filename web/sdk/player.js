@@ -68,6 +68,7 @@ export class Player {
     this.#pool = new ConnectionPool(this.#configuredEndpoints, {
       createJoin: () => ({ type: 'join', token: this.#token, session_id: this.#sessionId }),
       isReplaced: () => this.#store?.isReplaced() ?? false,
+      isSettled: () => this.#outbox.isEmpty() && (this.#round?.question ?? 0) <= this.#lastRuledQuestion,
       onMessage: (message) => this.#handleMessage(message),
       onStateChange: (state) => this.#handleStateChange(state),
     });

@@ -105,6 +105,37 @@ test('holds at most 3 connections and replaces silent ones without giving up the
   assert.ok(browser.sockets.every((socket) => socket.clientCloseCode !== 1000));
 });
 
+test('closes a hedged connection after two pings between questions, and not during a question', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket } = browser.startRound();
+  player.answer(browser.createInputEvent());
+  browser.advanceTime(1600);
+  const hedgeSocket = browser.getLastSocket().acceptJoin();
+  const deliverPings = () => {
+    browser.advanceTime(1000);
+    socket.deliver({ type: 'ping', id: 2, next_ms: 2500 });
+    hedgeSocket.deliver({ type: 'ping', id: 2, next_ms: 2500 });
+  };
+  socket.deliver({ type: 'receipt', question: 1, reaction_us: 200_000 });
+  deliverPings();
+  deliverPings();
+  socket.deliverRuling();
+  deliverPings();
+  assert.equal(hedgeSocket.clientCloseCode, undefined);
+  deliverPings();
+  assert.deepEqual([socket.clientCloseCode, hedgeSocket.clientCloseCode], [undefined, 4000]);
+});
+
+test('waits longer for each join while none completes', (context) => {
+  const browser = new FakeBrowser(context);
+  browser.joinPlayer().socket.closeFromServer();
+  browser.advanceTime(7500);
+  assert.equal(browser.sockets[1].clientCloseCode, 4000);
+  const laterSocket = browser.getLastSocket();
+  browser.advanceTime(12_000);
+  assert.equal(laterSocket.clientCloseCode, undefined);
+});
+
 test('reads queued frames before it times out a connection after the page was frozen', (context) => {
   const browser = new FakeBrowser(context);
   const { socket, events } = browser.joinPlayer({ nextMs: 2000 });

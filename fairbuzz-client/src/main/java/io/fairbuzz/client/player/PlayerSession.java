@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Time, randomness and connections are injected. Not thread-safe: use it only on the thread of its {@link Scheduler}.
  */
 public final class PlayerSession {
-    private static final long RESEND_INTERVAL_MICROS = 1_500_000;
+    private static final long FIRST_RESEND_MICROS = 1_500_000;
+
+    /** The server owes each copy a frame, so copies at a fixed rate would add to the overload that delays the reply. */
+    private static final long MAX_RESEND_INTERVAL_MICROS = 6_000_000;
 
     private final SessionConnections connections;
     private final Scheduler scheduler;
@@ -63,7 +66,7 @@ public final class PlayerSession {
             return false;
         }
         state.submission = new ClientMessage.Answer(question, state.prompt.stamp(), reactionMicros, choice);
-        sendUntilReplied(state, state.submission);
+        sendUntilReplied(state, state.submission, FIRST_RESEND_MICROS);
         return true;
     }
 
@@ -203,10 +206,11 @@ public final class PlayerSession {
         scheduler.scheduleAt(dueMicros, () -> submitPass(state.prompt.question()));
     }
 
-    private void sendUntilReplied(Question state, ClientMessage answer) {
+    private void sendUntilReplied(Question state, ClientMessage answer, long intervalMicros) {
         if (!state.replied && !connections.isStopped()) {
             connections.broadcastMessage(answer);
-            scheduler.scheduleAfter(RESEND_INTERVAL_MICROS, () -> sendUntilReplied(state, answer));
+            long nextIntervalMicros = Math.min(2 * intervalMicros, MAX_RESEND_INTERVAL_MICROS);
+            scheduler.scheduleAfter(intervalMicros, () -> sendUntilReplied(state, answer, nextIntervalMicros));
         }
     }
 
