@@ -8,6 +8,7 @@ import io.fairbuzz.loadtest.generator.WorkerSizing;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import io.fairbuzz.loadtest.report.Report;
 import io.fairbuzz.loadtest.workload.Population;
+import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,9 @@ import picocli.CommandLine.Option;
 public final class LoadCommand implements Callable<Integer> {
     private static final int DEFAULT_NODE_COUNT = 3;
     private static final int MAX_THREADS_PER_WORKER = 8;
+
+    /** From this density, a burst saturates CPUs that nodes and workers share for a second or more. */
+    private static final int SATURATING_PLAYERS_PER_CPU = 3_500;
 
     @Mixin
     private final WorkloadOptions options = new WorkloadOptions();
@@ -85,6 +89,15 @@ public final class LoadCommand implements Callable<Integer> {
         Report report;
         try (LocalCluster cluster = LocalCluster.start(
                 (serverCpus == null ? clusterOptions : clusterOptions.withServerCpus(serverCpus)).withWarmUp())) {
+            if (serverCpus == null
+                    && playerCount
+                            >= SATURATING_PLAYERS_PER_CPU * Runtime.getRuntime().availableProcessors()) {
+                System.out.println("Nodes and workers will saturate the CPUs, so the nodes run at nice value "
+                        + NodePriority.NICE_VALUE);
+                for (ClusterManifest.NodeEntry node : cluster.getManifest().nodes()) {
+                    NodePriority.lowerPriority(node.pid());
+                }
+            }
             report = runWorkload(output, cluster.getManifestFile());
         }
         if (report.hasPassed()) {
