@@ -7,9 +7,9 @@ public interface Scheduler {
     /** Runs {@code task} once {@link #getTimeMicros()} has reached {@code dueMicros}, and never within this call. */
     void scheduleAt(long dueMicros, Runnable task);
 
-    /** Returns by how much the client's own I/O is behind. A frame is overdue only this much later. */
-    default long getLocalLagMicros() {
-        return 0;
+    /** Returns whether a hedge that has been due for {@code overdueMicros} must wait for the client's own I/O backlog. */
+    default boolean postponeHedge(long overdueMicros) {
+        return false;
     }
 
     default void scheduleAfter(long delayMicros, Runnable task) {

@@ -187,7 +187,7 @@ final class SessionConnections {
         long nowMicros = scheduler.getTimeMicros();
         if (dueMicros > nowMicros) {
             armTimer();
-        } else if (!entries.isEmpty() && dueMicros > nowMicros - scheduler.getLocalLagMicros()) {
+        } else if (!stopped && !entries.isEmpty() && scheduler.postponeHedge(nowMicros - dueMicros)) {
             armTimerAt(nowMicros + LOCAL_LAG_CHECK_MICROS);
         } else {
             openNextConnection();

@@ -229,8 +229,8 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     }
 
     @Override
-    public long getLocalLagMicros() {
-        return localLagMicros;
+    public boolean postponeHedge(long overdueMicros) {
+        return overdueMicros < localLagMicros;
     }
 
     @Override

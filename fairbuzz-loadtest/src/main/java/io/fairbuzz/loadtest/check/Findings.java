@@ -29,7 +29,9 @@ public final class Findings {
         OVER_REPORT_ACCEPTED,
         UNVERIFIED_ROUND_TRIP,
         /** Connection attempts after each player's first. */
-        RECONNECTIONS
+        RECONNECTIONS,
+        /** Times that a due hedge was postponed by 500 ms because of the generator's own read backlog. */
+        POSTPONED_HEDGES
     }
 
     public Map<Violation, Long> violations = new TreeMap<>();

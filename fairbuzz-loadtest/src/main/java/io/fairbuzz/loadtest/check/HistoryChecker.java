@@ -20,6 +20,7 @@ public final class HistoryChecker {
                 findings.addViolation(Violation.MISSING_DELIVERY, prefix + "no welcome");
             }
             findings.addCount(player.link, Findings.Counter.RECONNECTIONS, Math.max(0, player.connectionCount - 1));
+            findings.addCount(player.link, Findings.Counter.POSTPONED_HEDGES, player.postponedHedgeCount);
         }
         room.questions.forEach(question -> checkQuestion(room, question, rules, findings));
     }
@@ -32,6 +33,8 @@ public final class HistoryChecker {
         if (ruling == null) {
             if (question.openedAt == 0 && room.findFirstRulingReadAt(question.round) == 0) {
                 violations.accept(Violation.MISSING_DELIVERY, "not opened: " + question.failure);
+            } else if (!question.reads.isEmpty() && question.reads.stream().noneMatch(RulingRead::deniesRuling)) {
+                violations.accept(Violation.UNREADABLE_RULING, "the final read failed: " + question.failure);
             } else {
                 violations.accept(Violation.LOST_RULING, "no ruling after the run: " + question.failure);
             }
@@ -43,7 +46,7 @@ public final class HistoryChecker {
                     Violation.CHANGED_RULING, "read question " + ruling.question() + " of " + ruling.roomId());
         }
         for (RulingRead read : question.reads) {
-            if (read.status() == 202 || read.status() == 404) {
+            if (read.deniesRuling()) {
                 violations.accept(Violation.LOST_RULING, read.toString());
             } else if (read.status() != 200) {
                 findings.unreadReplicaCount++;

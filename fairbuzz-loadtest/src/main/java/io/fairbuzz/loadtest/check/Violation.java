@@ -6,6 +6,8 @@ public enum Violation {
     CHANGED_RULING,
     /** A ruling that somebody had seen was later absent, or a confirmed question never got one. */
     LOST_RULING,
+    /** No node returned or denied the ruling after the run, so its question is unchecked. */
+    UNREADABLE_RULING,
     /** The order, the ranks, the winner or the correctness of a choice contradict the rules. */
     WRONG_ORDER,
     /** The cutoff does not follow from the ranking, or a player was told a lower one. */

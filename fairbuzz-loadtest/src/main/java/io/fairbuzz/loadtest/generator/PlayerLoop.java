@@ -80,9 +80,8 @@ final class PlayerLoop implements Scheduler {
         return timers.getRunningDueMicros(RunClock.getTimeMicros());
     }
 
-    /** Real players read their own sockets on time. Hedging because of the generator's backlog would only add to it. */
-    @Override
-    public long getLocalLagMicros() {
+    /** Returns the delay that this loop's backlog adds to a round trip, or 0 if the loop is not overloaded. */
+    long getLocalLagMicros() {
         long peakMicros = readLagMonitor.getRecentPeakMicros();
         // The lag delays both the write of a frame and the read of its reply.
         return peakMicros < MIN_OVERLOAD_LAG_MICROS ? 0 : 2 * peakMicros;

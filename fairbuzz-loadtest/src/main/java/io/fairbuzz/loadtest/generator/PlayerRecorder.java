@@ -57,6 +57,15 @@ final class PlayerRecorder implements LinkObserver {
         }
     }
 
+    /** Real players read their own sockets on time. Hedging because of the generator's backlog would only add to it. */
+    boolean postponeHedge(long overdueMicros) {
+        boolean postponed = overdueMicros < loop.getLocalLagMicros();
+        if (postponed && loop.getTimeMicros() >= loop.getStartAt()) {
+            player.postponedHedgeCount++;
+        }
+        return postponed;
+    }
+
     @Override
     public long getHoldMicros(ClientMessage message) {
         return player.honesty == Honesty.INFLATE_RTT && !(message instanceof ClientMessage.Answer)

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
@@ -24,12 +25,20 @@ final class RulingReader {
     /** A node that has returned no ruling for this long is not asked again. */
     private static final long REPLICA_TIMEOUT_MICROS = 15_000_000;
 
-    private static final int ANY_NODE = -1;
+    /** A read through the cluster is retried for this long. */
+    private static final long CLUSTER_TIMEOUT_MICROS = 120_000_000;
+
+    /** If more rooms than this in a row have timed out, the cluster is taken to be down. */
+    private static final int MAX_CONSECUTIVE_TIMEOUT_COUNT = 8;
+
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final HostClient client;
     private final TargetCluster cluster;
     private final Map<Integer, HostResponse> abandonedNodes = new ConcurrentHashMap<>();
+    private final Map<RoomHost, HostResponse> abandonedRooms = new ConcurrentHashMap<>();
+    private final AtomicInteger consecutiveTimeoutCount = new AtomicInteger();
+    private volatile @Nullable HostResponse clusterFailure;
 
     RulingReader(HostClient client, TargetCluster cluster) {
         this.client = client;
@@ -93,16 +102,27 @@ final class RulingReader {
         }
     }
 
-    /** Once the client's retries have timed out, the remaining reads fail at once, so that the run gets its report. */
+    /** After a timeout, the remaining reads of {@code room} fail at once, so that the run gets its report. */
     private HostResponse readFromAnyNode(RoomHost room, String subpath) {
-        HostResponse response = abandonedNodes.get(ANY_NODE);
-        if (response == null) {
-            response = awaitResponse(room.sendRequest("GET", subpath, null));
-            if (isUnavailable(response)) {
-                abandonedNodes.put(ANY_NODE, response);
+        long deadlineAt = RunClock.getTimeMicros() + CLUSTER_TIMEOUT_MICROS;
+        while (true) {
+            HostResponse failure = abandonedRooms.getOrDefault(room, clusterFailure);
+            if (failure != null) {
+                return failure;
             }
+            HostResponse response = awaitResponse(room.sendRequest("GET", subpath, null));
+            if (!isUnavailable(response)) {
+                consecutiveTimeoutCount.set(0);
+                return response;
+            }
+            if (RunClock.getTimeMicros() > deadlineAt) {
+                abandonedRooms.put(room, response);
+                if (consecutiveTimeoutCount.incrementAndGet() > MAX_CONSECUTIVE_TIMEOUT_COUNT) {
+                    clusterFailure = response;
+                }
+            }
+            LockSupport.parkNanos(RETRY_NANOS);
         }
-        return response;
     }
 
     /** Returns status 0 if the request fails. */

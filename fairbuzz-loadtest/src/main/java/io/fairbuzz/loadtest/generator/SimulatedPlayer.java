@@ -58,7 +58,7 @@ final class SimulatedPlayer implements PlayerListener {
             progress.rulingCount().increment();
         });
         this.connector = new DelayedConnector(loop.getConnector(), loop, this::drawOneWayMicros, recorder);
-        this.ownClock = new DriftingClock(loop, RunClock.getTimeMicros(), traits.clockRate());
+        this.ownClock = new DriftingClock(loop, RunClock.getTimeMicros(), traits.clockRate(), recorder::postponeHedge);
         SplittableRandom random = draws.createRandom(Draws.Purpose.SESSION, plan.key(), 0);
         ClientMessage.Join join =
                 new ClientMessage.Join(grant.token(), HexFormat.of().toHexDigits(random.nextLong()));

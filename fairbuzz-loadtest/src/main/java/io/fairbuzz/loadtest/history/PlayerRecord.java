@@ -40,6 +40,9 @@ public final class PlayerRecord {
     /** The number of connection attempts, including the first. */
     public int connectionCount;
 
+    /** How often, from round 1 on, a due hedge was postponed because of the generator's own read backlog. */
+    public int postponedHedgeCount;
+
     public List<String> protocolErrors = new ArrayList<>(0);
     public List<Interruption> interruptions = new ArrayList<>(0);
 

@@ -15,7 +15,12 @@ public final class QuestionRecord {
      * @param bodyChecksum the CRC-32C of all pages, or 0 for a read of the first entry only
      */
     public record RulingRead(
-            String source, int status, @Nullable String digest, long bodyChecksum) {}
+            String source, int status, @Nullable String digest, long bodyChecksum) {
+        /** Returns whether the server stated that the question has no ruling. */
+        public boolean deniesRuling() {
+            return status == 202 || status == 404;
+        }
+    }
 
     public int round;
     public long scheduledAt;

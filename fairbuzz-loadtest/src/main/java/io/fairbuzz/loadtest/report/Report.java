@@ -32,7 +32,10 @@ public record Report(ObjectNode json) {
             }
             putLatency(json, latency, total);
         }
-        json.put("latencies_valid", json.at("/generator_lag_ms/p99").asDouble() <= MAX_VALID_GENERATOR_LAG_MILLIS);
+        json.put(
+                "latencies_valid",
+                json.at("/generator_lag_ms/p99").asDouble() <= MAX_VALID_GENERATOR_LAG_MILLIS
+                        && json.path("postponed_hedges").asLong() == 0);
         json.put("peak_answers_per_300ms", computePeakCount(summary, Long.MIN_VALUE, Long.MAX_VALUE));
         putUsage(json, usage, summary.findings.sumCounts(Findings.Counter.ANSWERS));
         json.set("faults", HostJson.MAPPER.valueToTree(faults));
@@ -72,10 +75,14 @@ public record Report(ObjectNode json) {
                         values.path("max").asDouble()));
             }
         }
-        lines.add(formatFields("rulings", "answers", "peak_answers_per_300ms", "reconnections", "refusals"));
+        lines.add(formatFields(
+                "rulings", "answers", "peak_answers_per_300ms", "reconnections", "postponed_hedges", "refusals"));
         lines.add(formatFields("server_cpu_us_per_answer", "server_cores", "server_rss_mb"));
         if (!json.path("latencies_valid").asBoolean()) {
-            lines.add("The latencies are invalid: the generator's own p99 lag exceeds 10 ms.");
+            lines.add("The latencies are invalid: the generator's own p99 lag exceeds 10 ms, or it postponed hedges.");
+        }
+        if (json.at("/generator_display_lag_ms/p99").asDouble() > MAX_VALID_GENERATOR_LAG_MILLIS) {
+            lines.add("Warning: generator_display_lag_ms exceeds 10 ms at p99, which raises the server's allowances.");
         }
         if (json.path("refused_after_generator_lag").asLong() > 0) {
             lines.add("Inconclusive: answers were refused after the generator itself delayed them. It needs more CPU.");

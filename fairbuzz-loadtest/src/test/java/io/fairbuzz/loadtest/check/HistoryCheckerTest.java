@@ -38,6 +38,15 @@ class HistoryCheckerTest {
                         Violation.LOST_RULING,
                         "202 after a delivery",
                         room -> room.question.reads.add(new RulingRead("n2", 202, null, 0))),
+                new Defect(Violation.LOST_RULING, "404 after a failed read", room -> {
+                    room.question.ruling = null;
+                    room.question.reads.add(new RulingRead("any node", 0, null, 0));
+                    room.question.reads.add(new RulingRead("any node", 404, null, 0));
+                }),
+                new Defect(Violation.UNREADABLE_RULING, "no response", room -> {
+                    room.question.ruling = null;
+                    room.question.reads.add(new RulingRead("any node", 0, null, 0));
+                }),
                 new Defect(Violation.WRONG_ORDER, "arrival order", room -> room.publishRuling("b", "c", "a")),
                 new Defect(
                         Violation.WRONG_CUTOFF,

@@ -69,6 +69,14 @@ class ReportTest {
     }
 
     @Test
+    void postponedHedgeInvalidatesTheLatencies() throws IOException {
+        fixture.getPlayer("b").postponedHedgeCount = 2;
+        JsonNode report = mergeWorkers("'rooms': 2", new RoomFixture().room, START_AT);
+        assertThat(report.path("postponed_hedges").asInt()).isEqualTo(2);
+        assertThat(report.path("latencies_valid").asBoolean()).isFalse();
+    }
+
+    @Test
     void summaryOfAnotherRunIsRefused() {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> mergeWorkers("'rooms': 2", new RoomFixture().room, START_AT + 1))
