@@ -59,6 +59,13 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
             .setStatsDumpPeriodSec(0)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setWriteBufferSize(16 * MEBIBYTE)
+            // Each snapshot flushes about 5 MB. With the default of 256 MB, every fourth one rewrote the base level.
+            .setLevel0FileNumCompactionTrigger(8)
+            .setMaxBytesForLevelBase(48 * MEBIBYTE)
+            .setTargetFileSizeBase(8 * MEBIBYTE)
+            .setTargetFileSizeMultiplier(2)
+            // Spreads a table file's writeback, behind which the Raft log's fsyncs would wait.
+            .setBytesPerSync(MEBIBYTE)
             .setAllowFAllocate(false)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setTableFormatConfig(new BlockBasedTableConfig()
@@ -81,6 +88,9 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
 
     private RocksDB database;
     private boolean frozen;
+
+    /** Initializes this class, which unpacks the native library. The first store would otherwise wait for that. */
+    public static void loadLibrary() {}
 
     /** Creates an empty store in {@code directory}, whose contents are discarded. */
     public RocksStore(Path directory) throws IOException {
