@@ -28,10 +28,10 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
     /** The node for which the library is creating timers. */
     static final ScopedValue<RaftNode> STARTING_NODE = ScopedValue.newInstance();
 
-    private static final long SCHEDULER_GRID_NANOS =
+    static final long SCHEDULER_GRID_NANOS =
             TimeUnit.MILLISECONDS.toNanos(ReplicationOptions.createDefault().getHeartbeatIntervalMillis());
     private static final ScheduledThreadPoolExecutor FAILURE_DETECTOR = createExecutor("raft-failure-detector");
-    private static final PauseDetector PAUSE_DETECTOR = new PauseDetector(FAILURE_DETECTOR);
+    private static final PauseDetector PAUSE_DETECTOR = new PauseDetector();
     private static final long MAX_SCHEDULER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_VOTE_TIMEOUT_MILLIS = 150;
     private static final int MAX_VOTE_TIMEOUT_DOUBLINGS = 4;
@@ -42,6 +42,13 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
                 1, Thread.ofPlatform().daemon().name(threadName).factory());
         executor.setRemoveOnCancelPolicy(true);
         return executor;
+    }
+
+    /** Rounding deadlines to a grid lets the heartbeats of all groups share wake-ups and packets. */
+    static long roundDelayToGrid(long delayNanos) {
+        return delayNanos
+                + SCHEDULER_GRID_NANOS / 2
+                - Math.floorMod(System.nanoTime() + delayNanos, SCHEDULER_GRID_NANOS);
     }
 
     /**
@@ -133,10 +140,8 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
         @Override
         public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
             long delayNanos = Math.min(unit.toNanos(delay), MAX_SCHEDULER_DELAY_NANOS);
-            // Rounding deadlines to a grid lets the heartbeats of all groups share wake-ups and packets.
             if (delayNanos > SCHEDULER_GRID_NANOS * 3 / 4) {
-                delayNanos +=
-                        SCHEDULER_GRID_NANOS / 2 - Math.floorMod(System.nanoTime() + delayNanos, SCHEDULER_GRID_NANOS);
+                delayNanos = roundDelayToGrid(delayNanos);
             }
             return SCHEDULER.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
         }

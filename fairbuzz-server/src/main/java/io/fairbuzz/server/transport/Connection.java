@@ -22,6 +22,9 @@ abstract class Connection extends ByteToMessageDecoder {
     TransportLoop loop;
     int ticksSinceRead;
 
+    /** Whether bytes have been read since the last frame was written. */
+    boolean acknowledgementDue;
+
     private final SslHandler sslHandler;
     private boolean flushScheduled;
     private boolean closed;
@@ -57,6 +60,7 @@ abstract class Connection extends ByteToMessageDecoder {
             close(new IOException("connection is closed or has more than " + MAX_QUEUED_BYTES + " unsent bytes"));
             return;
         }
+        acknowledgementDue = false;
         loop.sentBytes.increment(Frame.HEADER_BYTES + frame.payload().length);
         channel.write(frame.encode(channel.alloc()), channel.voidPromise());
         if (!flushScheduled) {
@@ -88,6 +92,7 @@ abstract class Connection extends ByteToMessageDecoder {
     @Override
     protected final void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) throws IOException {
         ticksSinceRead = 0;
+        acknowledgementDue = true;
         for (Frame frame = Frame.decode(input); frame != null && !closed; frame = Frame.decode(input)) {
             loop.receivedBytes.increment(Frame.HEADER_BYTES + frame.payload().length);
             handleFrame(frame);

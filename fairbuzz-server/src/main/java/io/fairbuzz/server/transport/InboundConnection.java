@@ -95,7 +95,7 @@ final class InboundConnection extends Connection {
 
     @Override
     void handleTick() {
-        if (peerNodeId != null && (ticksSinceRead == 0 || openRequestCount > 0)) {
+        if (peerNodeId != null && (acknowledgementDue || openRequestCount > 0)) {
             ticksSinceRead = 0;
             writeFrame(new Frame(Frame.KEEPALIVE, 0, 0));
         }
