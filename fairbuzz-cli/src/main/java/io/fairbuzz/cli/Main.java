@@ -8,6 +8,7 @@ import io.fairbuzz.cli.cluster.NodeCommand;
 import io.fairbuzz.cli.cluster.StatusCommand;
 import io.fairbuzz.cli.demo.DemoCommand;
 import io.fairbuzz.cli.fairness.FairnessCommand;
+import io.fairbuzz.cli.launcher.ArchiveClassesCommand;
 import io.fairbuzz.cli.load.LoadCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,23 +30,33 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        // Reflection on the other subcommands would delay a node's start.
+        boolean isNode = arguments.length > 0 && arguments[0].equals("node");
+        System.exit((isNode ? createWithSubcommands(new NodeCommand()) : createCommandLine()).execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
+        return createWithSubcommands(
+                new ClusterCommand(),
+                new NodeCommand(),
+                new StatusCommand(),
+                new DrainCommand(),
+                new RecoverCommand(),
+                new VerifyCommand(),
+                new DemoCommand(),
+                new FairnessCommand(),
+                new BackupCommand(),
+                new RestoreCommand(),
+                new LoadCommand(),
+                new ArchiveClassesCommand(),
+                new CommandLine.HelpCommand());
+    }
+
+    private static CommandLine createWithSubcommands(Object... subcommands) {
         CommandLine commandLine = new CommandLine(new Main());
-        commandLine.addSubcommand(new ClusterCommand());
-        commandLine.addSubcommand(new NodeCommand());
-        commandLine.addSubcommand(new StatusCommand());
-        commandLine.addSubcommand(new DrainCommand());
-        commandLine.addSubcommand(new RecoverCommand());
-        commandLine.addSubcommand(new VerifyCommand());
-        commandLine.addSubcommand(new DemoCommand());
-        commandLine.addSubcommand(new FairnessCommand());
-        commandLine.addSubcommand(new BackupCommand());
-        commandLine.addSubcommand(new RestoreCommand());
-        commandLine.addSubcommand(new LoadCommand());
-        commandLine.addSubcommand(new CommandLine.HelpCommand());
+        for (Object subcommand : subcommands) {
+            commandLine.addSubcommand(subcommand);
+        }
         return commandLine.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::reportFailure);
     }
 

@@ -22,6 +22,7 @@ import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.shard.LinkRouter;
 import io.fairbuzz.server.shard.RoutingShardClient;
 import io.fairbuzz.server.shard.ShardHost;
+import io.fairbuzz.server.storage.RocksStore;
 import io.fairbuzz.server.transport.CertificateAuthority;
 import io.fairbuzz.server.transport.NettyNodeTransport;
 import io.fairbuzz.server.transport.NodeCredentials;
@@ -84,6 +85,7 @@ public final class Node implements AutoCloseable {
      */
     public static Node start(Settings settings, Map<String, HostPort> peerRoutes) throws IOException {
         Node node = new Node(settings);
+        Thread.ofPlatform().name("store-library-loader").daemon().start(RocksStore::loadLibrary);
         try {
             node.startComponents(peerRoutes);
             return node;

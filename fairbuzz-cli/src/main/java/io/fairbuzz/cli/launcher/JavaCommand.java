@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,6 +33,11 @@ public final class JavaCommand {
         command.addAll(List.of("-cp", classPath, Main.class.getName()));
         command.addAll(arguments);
         return List.copyOf(command);
+    }
+
+    /** Returns where bin/fairbuzz looks for the nodes' class archive. The file need not exist. */
+    static Optional<Path> findClassArchivePath() {
+        return Optional.ofNullable(System.getProperty("fairbuzz.classArchive")).map(Path::of);
     }
 
     /** Returns the options in node-jvm.options, followed by those in FAIRBUZZ_NODE_JAVA_OPTIONS. */

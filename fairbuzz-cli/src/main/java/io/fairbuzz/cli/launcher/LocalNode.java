@@ -56,6 +56,9 @@ final class LocalNode {
             jvmOptions.add("-XX:ActiveProcessorCount=" + Math.max(1, processorCount));
         }
         jvmOptions.add("-Xmx" + computeHeapMebibytes(options.nodeCount()) + "m");
+        JavaCommand.findClassArchivePath()
+                .filter(Files::exists)
+                .ifPresent(file -> jvmOptions.add("-XX:SharedArchiveFile=" + file));
         jvmOptions.addAll(JavaCommand.readNodeJvmOptions());
         jvmOptions.addAll(options.jvmOptions());
         List<String> arguments = List.of("node", "--config", configFile.toString());

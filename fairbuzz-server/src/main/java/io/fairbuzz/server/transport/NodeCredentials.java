@@ -82,6 +82,8 @@ public final class NodeCredentials {
     private SslContext buildContext(SslContextBuilder builder) {
         try {
             return builder.trustManager(authorityCertificate)
+                    // The key store stays in memory. The default type would derive a key from its empty password.
+                    .keyStoreType("JKS")
                     .protocols("TLSv1.3")
                     .build();
         } catch (SSLException e) {
