@@ -30,9 +30,7 @@ public interface ClusterView {
     Member findMember(String nodeId);
 
     /** Returns the WebSocket URLs that end every endpoint list, because they are expected to outlast its nodes. */
-    default List<String> getFallbackEndpoints() {
-        return List.of();
-    }
+    List<String> getFallbackEndpoints();
 
     /** Calls {@code listener}, which must not block, after each change. */
     void addChangeListener(Runnable listener);

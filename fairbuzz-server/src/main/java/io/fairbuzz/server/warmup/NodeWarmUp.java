@@ -74,7 +74,7 @@ public final class NodeWarmUp implements AutoCloseable {
     }
 
     private void runWarmUp() {
-        LOGGER.info("Warming up on the private shard {}", ScratchMap.SHARD);
+        LOGGER.info("Warming up on the private shard {}", ScratchCluster.SHARD);
         try {
             Directories.deleteRecursively(directory);
             try {

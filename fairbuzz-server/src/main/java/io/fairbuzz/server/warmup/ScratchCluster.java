@@ -3,7 +3,9 @@ package io.fairbuzz.server.warmup;
 import io.fairbuzz.server.api.HostApi;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.KeyFile;
+import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.cluster.Member;
+import io.fairbuzz.server.cluster.StaticCluster;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.gateway.ClientPort;
 import io.fairbuzz.server.gateway.ClientPortOptions;
@@ -32,20 +34,27 @@ final class ScratchCluster implements AutoCloseable {
     /** Not 127.0.0.1, where an ephemeral port could be one that another starting node is about to bind. */
     static final InetAddress ADDRESS = InetAddress.ofLiteral("127.0.201.1");
 
+    /** The largest ID that a room ID can hold, so that log lines do not suggest a real shard. */
+    static final int SHARD = 999_999_999;
+
+    private static final List<String> NODE_IDS = List.of("warm-up-1", "warm-up-2", "warm-up-3");
+
     private final KeyFile keys = KeyFile.generate();
     private final ClientSecurity security = ClientSecurity.fromKeys(keys);
     private final CertificateAuthority authority = CertificateAuthority.generate();
-    private final ScratchMap map = new ScratchMap();
+    private final StaticCluster cluster = new StaticCluster();
+    private final ClusterView map = cluster.getView();
 
     /** Closed from first to last. All transports come last, so that no running replica reports a lost peer. */
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
     void startNodes(Path directory) throws IOException {
+        cluster.addShard(SHARD, NODE_IDS);
         List<ShardHost> hosts = new ArrayList<>();
-        for (String nodeId : ScratchMap.NODE_IDS) {
+        for (String nodeId : NODE_IDS) {
             hosts.add(startNode(nodeId, directory.resolve(nodeId)));
         }
-        hosts.reversed().forEach(host -> host.startReplica(ScratchMap.SHARD, ScratchMap.NODE_IDS));
+        hosts.reversed().forEach(host -> host.startReplica(SHARD, NODE_IDS));
     }
 
     String getApiKey() {
@@ -80,14 +89,14 @@ final class ScratchCluster implements AutoCloseable {
         LinkRouter router = new LinkRouter(transport, map);
         ShardHost shards = addComponent(new ShardHost(directory, replication, router, map, () -> true, meters));
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, map, shards));
-        HostApi hostApi = addComponent(new HostApi(shardClient, map, map, transport, security, meters, () -> true));
+        HostApi hostApi = addComponent(new HostApi(shardClient, map, cluster, transport, security, meters, () -> true));
         ClientPort port = addComponent(ClientPort.start(
                 new ClientPortOptions(anyPort, 1, 1000, null, hostApi::configurePipeline, meters),
                 router,
                 security,
                 (_, _) -> List.of()));
         String host = ADDRESS.getHostAddress();
-        map.addMember(new Member(
+        cluster.putMember(new Member(
                 nodeId,
                 "http://" + host + ":" + port.getLocalAddress().getPort(),
                 new HostPort(host, transport.listen(anyPort).getPort()),

@@ -43,7 +43,7 @@ final class ApiServer implements ShardClient, AutoCloseable {
 
     final HostApi api = new HostApi(
             this,
-            cluster,
+            cluster.getView(),
             cluster,
             cluster.createTransport("n0"),
             security,

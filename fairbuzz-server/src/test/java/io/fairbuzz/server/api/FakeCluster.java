@@ -1,20 +1,16 @@
 package io.fairbuzz.server.api;
 
 import io.fairbuzz.protocol.cluster.ClusterStatus;
-import io.fairbuzz.server.cluster.ClusterAdmin;
-import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.cluster.Member;
+import io.fairbuzz.server.cluster.StaticCluster;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NoSuchElementException;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
@@ -22,66 +18,25 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A cluster map with one shard for each node, whose control leader can be switched off. */
-final class FakeCluster implements ClusterView, ClusterAdmin {
-    final Set<String> deadNodeIds = new HashSet<>();
-    final Set<String> drainingNodeIds = ConcurrentHashMap.newKeySet();
+final class FakeCluster extends StaticCluster {
     volatile boolean hasControlLeader = true;
 
     private final Map<String, NodeTransport.RequestHandler> handlers = new ConcurrentHashMap<>();
-    private final int nodeCount;
 
     FakeCluster(int nodeCount) {
-        this.nodeCount = nodeCount;
+        for (int shard = 0; shard < nodeCount; shard++) {
+            putNode("n" + shard, true);
+            addShard(
+                    shard,
+                    IntStream.range(shard, shard + 3)
+                            .mapToObj(index -> "n" + index % nodeCount)
+                            .toList());
+        }
     }
 
-    @Override
-    public List<Integer> getShardIds() {
-        return IntStream.range(0, nodeCount).boxed().toList();
+    void putNode(String nodeId, boolean live) {
+        putMember(new Member(nodeId, "http://" + nodeId, new HostPort(nodeId, 1), nodeId, "zone", live, false));
     }
-
-    @Override
-    public List<Integer> getShardIdsForNewRooms() {
-        return getShardIds();
-    }
-
-    @Override
-    public boolean isReadOnly(int shard) {
-        return false;
-    }
-
-    @Override
-    public List<String> getReplicas(int shard) {
-        return shard >= nodeCount
-                ? List.of()
-                : IntStream.range(shard, shard + 3)
-                        .mapToObj(index -> "n" + index % nodeCount)
-                        .toList();
-    }
-
-    @Override
-    public List<Member> getMembers() {
-        return getShardIds().stream().map(index -> findMember("n" + index)).toList();
-    }
-
-    @Override
-    public List<Member> getAvailableMembers() {
-        return getMembers().stream().filter(Member::isAvailable).toList();
-    }
-
-    @Override
-    public Member findMember(String nodeId) {
-        return new Member(
-                nodeId,
-                "http://" + nodeId,
-                new HostPort(nodeId, 1),
-                nodeId,
-                "zone",
-                !deadNodeIds.contains(nodeId),
-                drainingNodeIds.contains(nodeId));
-    }
-
-    @Override
-    public void addChangeListener(Runnable listener) {}
 
     @Override
     public CompletableFuture<ClusterStatus> getStatus() {
@@ -101,19 +56,6 @@ final class FakeCluster implements ClusterView, ClusterAdmin {
         return hasControlLeader
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.failedFuture(new TimeoutException());
-    }
-
-    @Override
-    public CompletableFuture<Void> setDraining(String nodeId, boolean draining) {
-        if (getMembers().stream().noneMatch(member -> member.nodeId().equals(nodeId))) {
-            return CompletableFuture.failedFuture(new NoSuchElementException("unknown node " + nodeId));
-        }
-        if (draining) {
-            drainingNodeIds.add(nodeId);
-        } else {
-            drainingNodeIds.remove(nodeId);
-        }
-        return CompletableFuture.completedFuture(null);
     }
 
     /** Returns a transport that supports requests only, and serves them on the calling thread. */

@@ -19,6 +19,7 @@ import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.auth.PlayerIdentity;
+import io.fairbuzz.server.cluster.Member;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -243,7 +244,10 @@ class HostApiTest {
                 .hasSize(1);
         assertThat(server.call("PUT", "/v1/cluster/nodes/n1/drain", "").statusCode())
                 .isEqualTo(204);
-        assertThat(server.cluster.drainingNodeIds).containsExactly("n1");
+        assertThat(server.cluster.getView().getMembers())
+                .filteredOn(Member::draining)
+                .map(Member::nodeId)
+                .containsExactly("n1");
         assertProblem(server.call("DELETE", "/v1/cluster/nodes/n9/drain", ""), 404, "node_not_found");
         server.call("PUT", QUESTION_PATH, "{\"prompt\":1}");
         assertThat(server.call("GET", "/metrics", "").body())

@@ -14,13 +14,13 @@ import org.junit.jupiter.api.Test;
 
 class PlacementTest {
     private final FakeCluster cluster = new FakeCluster(8);
-    private final EndpointSelector selector = new EndpointSelector(cluster);
+    private final EndpointSelector selector = new EndpointSelector(cluster.getView());
     private final Random random = new Random(1);
 
     @Test
     void balancesRoomsExactlyWhicheverNodesAreCalled() {
-        List<RoomPlacer> placers = cluster.getMembers().stream()
-                .map(member -> new RoomPlacer(cluster, cluster.createTransport(member.nodeId())))
+        List<RoomPlacer> placers = cluster.getView().getMembers().stream()
+                .map(member -> new RoomPlacer(cluster.getView(), cluster.createTransport(member.nodeId())))
                 .toList();
         assertThat(countValues(Stream.generate(() -> placers.get(random.nextInt(8))
                                         .selectShard()
@@ -33,9 +33,9 @@ class PlacementTest {
 
     @Test
     void placesRoomsWithoutTheCounterNode() {
-        RoomPlacer placer = new RoomPlacer(cluster, cluster.createTransport("n5"));
+        RoomPlacer placer = new RoomPlacer(cluster.getView(), cluster.createTransport("n5"));
         assertThat(Stream.generate(() -> placer.selectShard().join()).limit(8))
-                .containsExactlyInAnyOrderElementsOf(cluster.getShardIds());
+                .containsExactlyInAnyOrderElementsOf(cluster.getView().getShardIds());
     }
 
     @Test
@@ -48,8 +48,8 @@ class PlacementTest {
 
     @Test
     void replacesUnavailableReplicasWithOtherMembers() {
-        cluster.deadNodeIds.add("n1");
-        cluster.drainingNodeIds.add("n2");
+        cluster.putNode("n1", false);
+        cluster.setDraining("n2", true);
         List<String> endpoints = selector.selectEndpoints(ApiServer.ROOM_ID, 0);
         assertThat(endpoints)
                 .hasSize(3)

@@ -1,0 +1,54 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A cluster without a control group, whose map is set by its owner. */
+public class StaticCluster implements ClusterAdmin {
+    private final MapCache view = new MapCache(0, List.of());
+
+    public final ClusterView getView() {
+        return view;
+    }
+
+    /** Adds or replaces a member. */
+    public final void putMember(Member member) {
+        editMap(map -> map.putMember(member));
+    }
+
+    /** Adds a shard that takes new rooms. {@code replicas} starts with its preferred leader. */
+    public final void addShard(int shard, List<String> replicas) {
+        editMap(map -> map.putAssignment(
+                Assignment.createUnformed(shard, replicas, false).withFormed()));
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmMap() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getStatus() {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException());
+    }
+
+    @Override
+    public CompletableFuture<Void> setDraining(String nodeId, boolean draining) {
+        Member member = view.findMember(nodeId);
+        if (member == null) {
+            return CompletableFuture.failedFuture(new NoSuchElementException("no member has node_id " + nodeId));
+        }
+        putMember(member.withDraining(draining));
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private synchronized void editMap(Consumer<MapEditor> edit) {
+        MapEditor map = new MapEditor(view.getMap());
+        edit.accept(map);
+        view.acceptChanges(Stream.ofNullable(map.computeChange("static")).toList());
+    }
+}
