@@ -1,16 +1,14 @@
 package io.fairbuzz.cli.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fairbuzz.cli.cluster.AdminClient;
 import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.protocol.files.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -53,10 +51,8 @@ public final class BackupFile {
 
     /** Saves every ruling that was committed before this call. {@code file} appears only once it is complete and durable. */
     static Index saveCluster(AdminClient client, Path file) throws IOException {
-        Path directory = requireNonNull(file.toAbsolutePath().getParent());
-        Path partialFile = Files.createTempFile(directory, ".backup-", ".partial");
-        try {
-            Index index = new Index(FORMAT_VERSION, new TreeMap<>());
+        Index index = new Index(FORMAT_VERSION, new TreeMap<>());
+        DurableFiles.createFile(file, partialFile -> {
             try (ZipOutputStream zip =
                     new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
                 zip.setLevel(1);
@@ -66,13 +62,8 @@ public final class BackupFile {
                 zip.putNextEntry(new ZipEntry(INDEX_ENTRY));
                 zip.write(ClusterJson.encodeValue(index));
             }
-            forceToDisk(partialFile);
-            Files.move(partialFile, file);
-            forceToDisk(directory);
-            return index;
-        } finally {
-            Files.deleteIfExists(partialFile);
-        }
+        });
+        return index;
     }
 
     /** Idempotent. Pages go in reverse order, so that whatever a value refers to is stored before it. */
@@ -153,11 +144,5 @@ public final class BackupFile {
 
     private static String getEntryName(int shard, int page) {
         return "shard-" + shard + "/" + page;
-    }
-
-    private static void forceToDisk(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.fairbuzz.cli.launcher;
 
+import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.server.auth.ClientSecurityConfig;
 import io.fairbuzz.server.auth.KeyFile;
 import io.fairbuzz.server.config.ClusterConfig;
@@ -7,9 +8,9 @@ import io.fairbuzz.server.config.Settings;
 import io.fairbuzz.server.transport.CertificateAuthority;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.Properties;
@@ -59,8 +60,6 @@ public record ClusterDirectory(Path path) {
                 .skip(1)
                 .map(line -> line.replace("\\:", ":") + "\n")
                 .collect(Collectors.joining());
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.writeString(temporaryFile, "# " + comment + "\n" + lines);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replaceFile(file, ("# " + comment + "\n" + lines).getBytes(StandardCharsets.UTF_8));
     }
 }

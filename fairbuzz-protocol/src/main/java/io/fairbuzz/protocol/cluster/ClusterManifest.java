@@ -1,11 +1,10 @@
 package io.fairbuzz.protocol.cluster;
 
+import io.fairbuzz.protocol.files.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 
@@ -44,13 +43,7 @@ public record ClusterManifest(String apiKey, List<NodeEntry> nodes) {
 
     /** Replaces {@code file} atomically, with mode 0600. */
     public void writeFile(Path file) throws IOException {
-        Path temporaryFile = Files.createTempFile(
-                file.toAbsolutePath().resolveSibling(""),
-                ".cluster",
-                ".tmp",
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.write(temporaryFile, ClusterJson.encodeIndented(this));
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.replaceFile(file, ClusterJson.encodeIndented(this));
     }
 
     /** Omits {@code apiKey}, which is a secret. */

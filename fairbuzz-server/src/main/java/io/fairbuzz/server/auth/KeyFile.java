@@ -2,12 +2,11 @@ package io.fairbuzz.server.auth;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.protocol.host.HostJson;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
@@ -66,12 +65,8 @@ public record KeyFile(
 
     /** Replaces {@code file} atomically, with mode 0600. */
     public void write(Path file) throws IOException {
-        Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), "keys", ".tmp");
-        Files.writeString(
-                temporaryFile,
-                HostJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n",
-                StandardOpenOption.SYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        String json = HostJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this);
+        DurableFiles.replaceFile(file, (json + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
     /** Omits the secrets. */

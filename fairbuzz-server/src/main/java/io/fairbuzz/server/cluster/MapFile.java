@@ -1,11 +1,10 @@
 package io.fairbuzz.server.cluster;
 
-import io.fairbuzz.server.replication.DurableFiles;
+import io.fairbuzz.protocol.files.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /** A whole {@link ClusterMap} on disk. */
 final class MapFile {
@@ -24,10 +23,6 @@ final class MapFile {
 
     /** Replaces the file atomically and durably. */
     static void writeSnapshot(Path directory, ClusterMap map) throws IOException {
-        Path temporaryFile = directory.resolve(NAME + ".tmp");
-        Files.write(temporaryFile, MapCodec.encodeChange(map.toSnapshot()));
-        DurableFiles.sync(temporaryFile);
-        Files.move(temporaryFile, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.sync(directory);
+        DurableFiles.replaceFile(directory.resolve(NAME), MapCodec.encodeChange(map.toSnapshot()));
     }
 }

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.replication;
 
+import io.fairbuzz.protocol.files.DurableFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -1,9 +1,10 @@
 package io.fairbuzz.server.replication;
 
+import io.fairbuzz.protocol.files.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,9 +30,7 @@ final class MemberHistory {
 
     synchronized void addMembers(List<String> members) throws IOException {
         if (nodeIds.addAll(members)) {
-            Path temporaryFile = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), nodeIds);
-            DurableFiles.sync(temporaryFile);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.replaceFile(file, (String.join("\n", nodeIds) + "\n").getBytes(StandardCharsets.UTF_8));
         }
     }
 }

@@ -2,6 +2,7 @@ package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.util.Utils;
+import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.server.FatalError;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;

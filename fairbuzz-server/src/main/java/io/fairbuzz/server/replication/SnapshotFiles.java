@@ -3,6 +3,7 @@ package io.fairbuzz.server.replication;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,13 +2,12 @@ package io.fairbuzz.server.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.fairbuzz.protocol.files.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
@@ -63,10 +62,7 @@ public final class PemFiles {
         try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
             writer.writeObject(object);
         }
-        Path directory = Files.createDirectories(file.toAbsolutePath().getParent());
-        // createTempFile sets mode 0600.
-        Path temporaryFile = Files.createTempFile(directory, "pem", null);
-        Files.writeString(temporaryFile, text.toString(), US_ASCII, StandardOpenOption.SYNC);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        Files.createDirectories(file.toAbsolutePath().getParent());
+        DurableFiles.replaceFile(file, text.toString().getBytes(US_ASCII));
     }
 }
