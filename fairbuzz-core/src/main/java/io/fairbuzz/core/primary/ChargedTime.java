@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class ChargedTime {
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** A connection's measurement omits the time of its join, which a client could otherwise collect without limit. */
+    private static final int MAX_DETACH_COUNT = 3;
+
     private final PrimaryContext context;
 
     /** Valid only if it follows the opening of the question. */
@@ -21,6 +24,9 @@ final class ChargedTime {
     // The outage of this player's own gateway.
     private long outageStartedAt;
     private long outageEndsAt = Long.MIN_VALUE;
+
+    private int detachQuestion;
+    private int detachCount;
 
     ChargedTime(PrimaryContext context) {
         this.context = context;
@@ -40,10 +46,24 @@ final class ChargedTime {
         creditedLostMicros = context.outages.getLostMicros();
     }
 
+    /** Carries the measurement of an ended connection over to the next one. */
+    void applyDetach(long promptAgeMicros, Round round, long now) {
+        detachCount = detachQuestion == round.getNumber() ? detachCount + 1 : 1;
+        detachQuestion = round.getNumber();
+        if (detachCount <= MAX_DETACH_COUNT) {
+            limitTo(promptAgeMicros, round, now);
+        }
+    }
+
     /** Stops the charge from {@code since} until the player has returned. */
     void startOutage(long since, long now) {
         outageStartedAt = isInOutage(now) ? Math.min(outageStartedAt, since) : since;
         outageEndsAt = NEVER;
+    }
+
+    /** Records that the player was still served at {@code servedAt}. */
+    void postponeOutageStart(long servedAt) {
+        outageStartedAt = Math.max(outageStartedAt, servedAt);
     }
 
     /** Subtracts the outage up to {@code now}. */

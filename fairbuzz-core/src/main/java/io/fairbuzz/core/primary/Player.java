@@ -111,13 +111,8 @@ final class Player {
             // The client may already have abandoned this join.
             chargedTime.endOutage(now + LinkTimeouts.getReconnectGraceMicros(room.settings));
             absence = Absence.NONE;
-        } else if (hedged || join.away()) {
-            // This replayed connection may be dead, and the live one lost with its gateway.
-            creditOutage(now);
         } else {
-            limitChargedTime(join.promptAge(), 0, now);
-            chargedTime.endOutage(now);
-            absence = Absence.NONE;
+            applyReplay(join, now);
         }
         refreshPresence();
         return attachment;
@@ -130,7 +125,10 @@ final class Player {
             return;
         }
         long now = context.readClock();
-        limitChargedTime(detach.promptAge(), Long.MAX_VALUE, now);
+        Round round = room.getRound();
+        if (round != null && round.getNumber() == detach.promptAge().question()) {
+            chargedTime.applyDetach(detach.promptAge().micros(), round, now);
+        }
         if (!attachment.away && !detach.leaving()) {
             startAbsence(chargedTime.isInOutage(now) ? Absence.GATEWAY_LOST : Absence.DISCONNECTED);
         }
@@ -249,12 +247,21 @@ final class Player {
         }
     }
 
-    /** {@code defaultMicros} is the limit if the connection has not had the open question's prompt. */
-    private void limitChargedTime(PromptAge promptAge, long defaultMicros, long now) {
+    private void applyReplay(GatewayMessage.Join join, long now) {
         Round round = room.getRound();
         if (round != null) {
-            chargedTime.limitTo(
-                    promptAge.question() == round.getNumber() ? promptAge.micros() : defaultMicros, round, now);
+            PromptAge promptAge = join.promptAge();
+            chargedTime.limitTo(promptAge.question() == round.getNumber() ? promptAge.micros() : 0, round, now);
+        }
+        // A connection that is away, or one of several, may be dead, and the live one lost with its gateway.
+        if (join.away()) {
+            return;
+        }
+        if (hedged) {
+            chargedTime.postponeOutageStart(now - MAX_DETECTION_DELAY_MICROS);
+        } else {
+            chargedTime.endOutage(now);
+            absence = Absence.NONE;
         }
     }
 

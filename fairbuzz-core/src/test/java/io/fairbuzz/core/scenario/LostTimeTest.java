@@ -49,6 +49,40 @@ class LostTimeTest {
     }
 
     @Test
+    void repeatedJoinsDoNotCollectTheirLatency() {
+        shard.openQuestion(1, 30_000);
+        for (int attempt = 0; attempt < 100; attempt++) {
+            shard.gatewayB.paused = true;
+            var dropped = shard.joinPlayer(shard.gatewayB, "player");
+            shard.advanceMillis(30);
+            shard.gatewayB.paused = false;
+            shard.advanceMillis(5);
+            dropped.session.onClosed(false);
+        }
+
+        var rejoined = shard.joinPlayer(shard.gatewayB, "player");
+        rejoined.sendAnswer(200);
+        shard.advanceMillis(100);
+
+        assertThat(rejoined.frames).endsWith("refusal EXCESSIVE_DELAY");
+    }
+
+    @Test
+    void secondConnectionDoesNotResetTheLowerBoundAtAFailover() {
+        shard.joinPlayer(shard.gatewayB, "player");
+        shard.openQuestion(1, 30_000);
+        shard.advanceMillis(10_000);
+        shard.failOver();
+        shard.advanceMillis(500);
+
+        var rejoined = shard.joinPlayer(shard.gatewayB, "player");
+        rejoined.sendAnswer(200);
+        shard.advanceMillis(100);
+
+        assertThat(rejoined.frames).endsWith("refusal EXCESSIVE_DELAY");
+    }
+
+    @Test
     void silentConnectionIsAwaitedWhileItsReplacementMayBeQueued() {
         player.silent = true;
         shard.openQuestion(1, 600);
