@@ -47,6 +47,28 @@ idle connections. If those stay silent for 1 s, the process counts as isolated a
 than a 900 ms handoff, so a mass handoff does not trigger it. With fewer than 4 connections on a node the two cases
 stay indistinguishable. [simulation.md](simulation.md) records where this first rule failed; 2 connections now suffice.
 
+## Lost time as a sum
+
+The first rule was a flag: if the shard had any interruption since the question opened, a rejoining player started afresh.
+The promise check caught it by chance, on a machine that probably stalled: a 5 µs report, 4 s after the prompt, got a receipt. A
+300 ms SIGSTOP of the primary, or a leader change, reproduced that every time. The flag was also too weak under overload,
+because it gave one fixed grace however long joins were refused.
+
+Now `OutageClock` sums the lost time, and `ChargedTime` subtracts it. The credit is doubled, up to 2 s more, because a client
+notices the end of an outage only at its next attempt. On 10,000 simulation seeds no honest answer was lost outside the
+documented exemptions, and 42 within them, against about 47 to 51 in 10,000 seeds before.
+
+An independent review then found three ways to gain time without any fault, or from an ordinary leader change:
+
+| Method | Gain | Fix |
+|---|---|---|
+| Two silent connections of one player on an otherwise empty node | A full reset, repeatable | An isolation needs two players, and counts at most 10 times for a question |
+| 1,823 joins in 8 s, each credited with its own latency | 4.2 s | Only three ended connections lower the charge |
+| A second connection during a leader change | A full reset | The replay's prompt age is kept, less 5 s |
+
+Considered and rejected: treating a node as congested when a large share of its connections is overdue. Dead connections
+after a mass handoff look the same, and delay beyond `max_link_delay_ms` in the network is refused by the protocol anyway.
+
 ## Snapshots
 
 Considered: one durable database with an applied index. That needs its own crash consistency and a separate way to

@@ -31,11 +31,12 @@ there was one: small spikes accompany stalls of seconds.
 | 1.5 x decaying peak (starting design) | 222 | 0.360% |
 | Two-state handoff model | 223 | 0.350% |
 | Decaying quantile histogram | 224 | 0.348% |
-| **Peak with an amplified spike term (chosen)** | **227** | **0.329%** |
+| Peak with an amplified spike term | 227 | 0.329% |
+| **The same, with the rule for unstable links (chosen)** | **230** | **0.308%** |
 | None, always the cap | 331 | 0.320% |
 | Oracle | 163 | 0.303% |
 
-The chosen one removes over half of the starting design's avoidable refusals for 5 ms, and needs one more field.
+The spike term removes over half of the starting design's avoidable refusals for 5 ms, and needs one more field.
 
 The first tuning (30 s half-life toward zero, gain 24 above 50 ms) refused as few, but kept every link with an ordinary
 handoff at the cap for over a minute: a mean of 232 against 228 ms. The price of any high gain is that a client's own lag
@@ -55,13 +56,37 @@ Both are silent, so each rule is a bet on which is likelier.
 
 The first three look free on the synthetic links. Only the traces show their cost.
 
+## Unstable links
+
+With the spike term alone, the cluster refused 0.366 to 0.375% of mobile answers on `traces_10k`, against a goal of 0.35%.
+In one run 229 of the 251 refused answers had been delayed beyond the cap. Most of the other 22 came from players who
+became away during a 5 to 14 s stall, and whose link recovered just as a question opened.
+
+Wrong guess: that the size of the last spike tells which silent player will return. It does the opposite. A 900 ms handoff
+keeps the allowance at the cap for 19 s, and the 100 ms ripples of the link that really stalls do so for 3 s. The
+*frequency* of rises separates them. The model, on the population that `load` plays:
+
+| Rule | Refused on the traces | Mean wait there, ms | Mean wait on `fairness_10k`, ms |
+|---|---|---|---|
+| Spike term alone | 0.368% | 211 | 220 |
+| A prompt restarts the away timeout of a present player | 0.356% | 227 | 220 |
+| The same, and an unanswered ping counts as a spike | 0.355% | 234 | 220 |
+| The same, for everybody who was silent for under 12 s | 0.340% | 624 | 497 |
+| 3 rises of 25 ms in 16 probes give the cap; a prompt restarts the away timeout | 0.352% | 236 | 220 |
+| **3 rises of 25 ms in 16 probes give the cap and a 12 s away timeout (chosen)** | **0.343%** | **289** | **222** |
+| Oracle | 0.336% | 101 | 158 |
+
+The thresholds were picked from 17 settings on that one population. Over all ten, the rule removes four fifths of the
+avoidable refusals, and raises the mean wait on the traces from 204 to 288 ms; the median stays. Rooms pay when a player on an
+unstable link vanishes. All populations share one rural trace, which holds every refusal, so other networks may differ.
+
 ## Probe rate
 
-A probe is one write and one read. From no periodic probes to one every 2 s, refusals on the traces fall from 0.375% to
-0.329%. Faster probing was slightly worse, and at 4 a second the median wait on `fairness_10k` rose from 68 to 82 ms: in
+A probe is one write and one read. From no periodic probes to one every 2 s, refusals on the traces fall from 0.348% to
+0.308%. Faster probing was slightly worse, and at 4 a second the median wait on `fairness_10k` rose from 68 to 82 ms: in
 this link model a frame queues behind a probe that was sent during a handoff. The interval stays at 2 s.
 
-## Two missed goals
+## The median wait
 
 **A median wait within 15 ms of the oracle's: 25 to 27 ms.** The wait has clusters near 55 and 85 ms with almost nothing
 between them, and rooms with a vanished player (6%) push the median to the edge of that gap. Replaying a run's history with
@@ -70,14 +95,10 @@ no service cost gave 55, 59, 73 and 82 ms at the 49th to 52nd percentiles. So th
 Four valid runs on 5b1df3a gave gaps of 12, 17, 18 and 23 ms.
 Separate server and generator machines, about 4 ms apart, gave gaps of 32 and 21 ms on an earlier build.
 
-**At most 0.35% of mobile answers refused on the traces: 0.37%.** In one run with 264 refusals, 228 answers (0.33%) had been
-delayed beyond the cap, which leaves room for 12 more. Most of the other 36 came from players who were away, or from the
-first round, before any spike was seen. With the first tuning, the 15 s away timeout reached 0.348% on this seed in the
-model, but raised the mean on `fairness_10k` to 259 ms, past that goal of 1.5 times the oracle's.
-
 # Full results
 
-Each variant differs from Fairbuzz only as its name says.
+Each variant differs from Fairbuzz only as its name says, except that the estimator and floor variants also lack the rule
+for unstable links.
 
 ## fairness_10k, 38400 rulings
 
@@ -87,7 +108,7 @@ Each variant differs from Fairbuzz only as its name says.
 | 300 ms after the first buzz | 2 / 0 / 33 | 97.38% | 311 | 15.659% | 161395 | 24.2 |
 | Fixed: median RTT | 11 / 0 / 95 | 67.02% | 311 | 6.266% | 42168 | 24.2 |
 | Fixed: worst RTT | 809 / 876 / 990 | 0.78% | 6 | 0.051% | 345 | 24.2 |
-| Fairbuzz | 227 / 68 / 1206 | 0.00% | 0 | 0.000% | 0 | 24.2 |
+| Fairbuzz | 230 / 69 / 1223 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | Oracle | 163 / 55 / 502 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | No estimator, always 1,200 ms | 221 / 68 / 1201 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | No estimator, always 3,000 ms | 331 / 68 / 3002 | 0.00% | 0 | 0.000% | 0 | 24.2 |
@@ -95,6 +116,7 @@ Each variant differs from Fairbuzz only as its name says.
 | 1.5 x decaying peak | 222 / 68 / 1201 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | Quantile histogram | 224 / 68 / 1232 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | Two-state model | 223 / 68 / 1221 | 0.00% | 0 | 0.000% | 0 | 24.2 |
+| Peak with a spike term | 227 / 68 / 1206 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | No floor: mean + 4 deviations | 119 / 53 / 501 | 13.38% | 85 | 0.826% | 5546 | 24.2 |
 | No floor: 1.5 x decaying peak | 135 / 54 / 503 | 9.52% | 57 | 0.578% | 3882 | 24.2 |
 | No floor: quantile histogram | 141 / 54 / 602 | 8.93% | 53 | 0.543% | 3644 | 24.2 |
@@ -102,14 +124,13 @@ Each variant differs from Fairbuzz only as its name says.
 | No floor | 128 / 53 / 502 | 13.09% | 76 | 0.809% | 5430 | 24.2 |
 | Floor of 500 ms | 190 / 68 / 539 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | Floor of 1,000 ms | 216 / 68 / 1006 | 0.00% | 0 | 0.000% | 0 | 24.2 |
-| No window for a silent player | 192 / 68 / 637 | 0.00% | 0 | 0.000% | 0 | 24.2 |
-| No floor for a fast link | 187 / 55 / 1166 | 0.00% | 0 | 0.000% | 0 | 24.2 |
-| 3,000 ms for a responsive player | 228 / 68 / 1206 | 0.00% | 0 | 0.000% | 0 | 24.2 |
-| Away after 15 s for a link with spikes | 238 / 71 / 1236 | 0.00% | 0 | 0.000% | 0 | 24.2 |
+| No window for a silent player | 195 / 69 / 647 | 0.00% | 0 | 0.000% | 0 | 24.2 |
+| No floor for a fast link | 190 / 55 / 1176 | 0.00% | 0 | 0.000% | 0 | 24.2 |
+| 3,000 ms for a responsive player | 230 / 69 / 1224 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | Probe every 0.25 s | 232 / 82 / 1207 | 0.00% | 0 | 0.000% | 0 | 240.2 |
-| Probe every 1.0 s | 228 / 70 / 1207 | 0.00% | 0 | 0.000% | 0 | 60.2 |
-| Probe every 5.0 s | 226 / 68 / 1203 | 0.00% | 0 | 0.000% | 0 | 12.2 |
-| Probe every 20.0 s | 224 / 68 / 1202 | 0.00% | 0 | 0.000% | 0 | 0.2 |
+| Probe every 1.0 s | 229 / 70 / 1211 | 0.00% | 0 | 0.000% | 0 | 60.2 |
+| Probe every 5.0 s | 230 / 69 / 1220 | 0.00% | 0 | 0.000% | 0 | 12.2 |
+| Probe every 20.0 s | 237 / 71 / 1236 | 0.00% | 0 | 0.000% | 0 | 0.2 |
 
 ## traces_10k, 38400 rulings
 
@@ -119,14 +140,15 @@ Each variant differs from Fairbuzz only as its name says.
 | 300 ms after the first buzz | 5 / 0 / 29 | 95.96% | 139 | 12.218% | 137967 | 24.2 |
 | Fixed: median RTT | 18 / 12 / 93 | 51.46% | 130 | 4.024% | 22921 | 24.2 |
 | Fixed: worst RTT | 1578 / 1447 / 3041 | 7.10% | 37 | 0.419% | 232 | 24.2 |
-| Fairbuzz | 204 / 51 / 2805 | 5.59% | 37 | 0.329% | 0 | 24.2 |
-| Oracle | 103 / 50 / 957 | 5.15% | 34 | 0.303% | 0 | 24.2 |
+| Fairbuzz | 288 / 52 / 3000 | 5.24% | 35 | 0.308% | 0 | 24.2 |
+| Oracle | 103 / 50 / 956 | 5.15% | 34 | 0.303% | 0 | 24.2 |
 | No estimator, always 1,200 ms | 167 / 51 / 1220 | 8.57% | 58 | 0.511% | 0 | 24.2 |
 | No estimator, always 3,000 ms | 311 / 51 / 3014 | 5.43% | 36 | 0.320% | 0 | 24.2 |
 | Mean + 4 deviations | 186 / 51 / 1285 | 6.84% | 48 | 0.404% | 0 | 24.2 |
 | 1.5 x decaying peak | 192 / 51 / 1605 | 6.12% | 40 | 0.360% | 0 | 24.2 |
 | Quantile histogram | 198 / 51 / 2306 | 5.90% | 39 | 0.348% | 0 | 24.2 |
 | Two-state model | 197 / 51 / 2234 | 5.95% | 40 | 0.350% | 0 | 24.2 |
+| Peak with a spike term | 204 / 51 / 2805 | 5.59% | 37 | 0.329% | 0 | 24.2 |
 | No floor: mean + 4 deviations | 108 / 50 / 1158 | 9.50% | 61 | 0.563% | 396 | 24.2 |
 | No floor: 1.5 x decaying peak | 120 / 51 / 1384 | 8.07% | 47 | 0.476% | 337 | 24.2 |
 | No floor: quantile histogram | 133 / 51 / 2250 | 7.32% | 44 | 0.432% | 244 | 24.2 |
@@ -134,11 +156,10 @@ Each variant differs from Fairbuzz only as its name says.
 | No floor | 141 / 51 / 2686 | 6.66% | 40 | 0.392% | 224 | 24.2 |
 | Floor of 500 ms | 163 / 51 / 2725 | 6.21% | 38 | 0.366% | 54 | 24.2 |
 | Floor of 1,000 ms | 192 / 51 / 2748 | 5.75% | 38 | 0.339% | 0 | 24.2 |
-| No window for a silent player | 160 / 51 / 2347 | 6.32% | 39 | 0.373% | 25 | 24.2 |
-| No floor for a fast link | 157 / 51 / 2754 | 5.73% | 37 | 0.337% | 53 | 24.2 |
-| 3,000 ms for a responsive player | 204 / 51 / 2846 | 5.58% | 37 | 0.329% | 0 | 24.2 |
-| Away after 15 s for a link with spikes | 260 / 52 / 3000 | 5.37% | 35 | 0.316% | 0 | 24.2 |
-| Probe every 0.25 s | 202 / 52 / 2334 | 5.83% | 37 | 0.343% | 1 | 240.2 |
-| Probe every 1.0 s | 200 / 51 / 2308 | 5.71% | 38 | 0.336% | 0 | 60.2 |
-| Probe every 5.0 s | 207 / 51 / 2664 | 5.83% | 41 | 0.343% | 0 | 12.2 |
-| Probe every 20.0 s | 215 / 51 / 2979 | 6.37% | 44 | 0.375% | 0 | 0.2 |
+| No window for a silent player | 235 / 52 / 2443 | 5.59% | 36 | 0.329% | 21 | 24.2 |
+| No floor for a fast link | 242 / 52 / 3000 | 5.38% | 35 | 0.316% | 52 | 24.2 |
+| 3,000 ms for a responsive player | 289 / 52 / 3000 | 5.24% | 35 | 0.308% | 0 | 24.2 |
+| Probe every 0.25 s | 215 / 52 / 2807 | 5.83% | 37 | 0.343% | 1 | 240.2 |
+| Probe every 1.0 s | 319 / 52 / 3002 | 5.27% | 34 | 0.310% | 0 | 60.2 |
+| Probe every 5.0 s | 296 / 52 / 3002 | 5.40% | 36 | 0.317% | 0 | 12.2 |
+| Probe every 20.0 s | 276 / 52 / 3000 | 5.93% | 38 | 0.348% | 0 | 0.2 |
