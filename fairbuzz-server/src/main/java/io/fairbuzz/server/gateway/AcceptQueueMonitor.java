@@ -16,10 +16,12 @@ final class AcceptQueueMonitor extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        // By default the epoll transport accepts one connection for each poll, whatever maxMessagesPerRead is.
         context.channel()
                 .config()
-                .setRecvByteBufAllocator(
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
+                        .respectMaybeMoreData(false)
+                        .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
     }
 
     @Override

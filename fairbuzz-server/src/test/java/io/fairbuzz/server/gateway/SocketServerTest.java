@@ -54,6 +54,12 @@ class SocketServerTest {
     private final BlockingQueue<Boolean> normalClosures = new LinkedBlockingQueue<>();
     private final BlockingQueue<PlayerChannel> channels = new LinkedBlockingQueue<>();
     private final List<RawWebSocket> clients = new ArrayList<>();
+
+    /** By connection, the first iteration of the loop in which it was counted. Confined to the loop. */
+    private final List<Integer> acceptIterations = new ArrayList<>();
+
+    private int iterationCount;
+    private SimpleMeterRegistry meters;
     private SocketServer server;
     private GatewayEventLoop loop;
 
@@ -100,6 +106,20 @@ class SocketServerTest {
                 assertThat(arrivals.take().message()).isEqualTo(message);
             }
         }
+    }
+
+    @Test
+    void acceptsQueuedConnectionsInFewIterations() throws Exception {
+        int firstIteration = loop.submit(() -> {
+                    for (int index = 0; index < 96; index++) {
+                        clients.add(new RawWebSocket(new Socket(), server.getLocalAddress()));
+                    }
+                    return iterationCount;
+                })
+                .get();
+        connectClient().upgradeConnection();
+        assertThat(loop.submit(() -> acceptIterations.get(95)).get() - firstIteration)
+                .isLessThan(16);
     }
 
     @Test
@@ -311,13 +331,14 @@ class SocketServerTest {
     }
 
     private void startServer(int maxConnectionCount, Duration handshakeTimeout) throws IOException {
+        meters = new SimpleMeterRegistry();
         ClientPortOptions options = new ClientPortOptions(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 1,
                 maxConnectionCount,
                 useTls ? TestTls::getServerContext : null,
                 SocketServerTest::addHttpHandler,
-                new SimpleMeterRegistry());
+                meters);
         server = new SocketServer(options, handshakeTimeout, useEpoll, eventLoop -> {
             loop = eventLoop;
             return new RecordingService();
@@ -343,6 +364,11 @@ class SocketServerTest {
 
         @Override
         public long advanceTime(long nowMicros, long drainedUntilMicros) {
+            iterationCount++;
+            while (acceptIterations.size()
+                    < meters.get("fairbuzz.gateway.connections").gauge().value()) {
+                acceptIterations.add(iterationCount);
+            }
             return 5_000;
         }
 
