@@ -55,6 +55,7 @@ final class RaftNodeOptions extends NodeOptions {
         options.setMaxBodySize(256 * 1024);
         options.setMaxReplicatorInflightMsgs(8);
         options.setMaxAppendBufferSize(ReplicatedLog.MAX_ENTRY_BYTES);
+        options.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
         return options;
     }
 
