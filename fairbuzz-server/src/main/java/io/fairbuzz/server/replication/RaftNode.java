@@ -21,6 +21,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotExecutor;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.util.Utils;
 import io.fairbuzz.core.recovery.LogPosition;
 import java.lang.invoke.MethodHandle;
@@ -48,6 +50,7 @@ final class RaftNode extends NodeImpl {
     private static final VarHandle META_STORAGE;
     private static final VarHandle STATE_MACHINE_CALLER;
     private static final VarHandle BALLOT_BOX;
+    private static final VarHandle SNAPSHOT_EXECUTOR;
     private static final MethodHandle STEP_DOWN;
 
     static {
@@ -61,6 +64,7 @@ final class RaftNode extends NodeImpl {
             META_STORAGE = lookup.findVarHandle(NodeImpl.class, "metaStorage", RaftMetaStorage.class);
             STATE_MACHINE_CALLER = lookup.findVarHandle(NodeImpl.class, "fsmCaller", FSMCaller.class);
             BALLOT_BOX = lookup.findVarHandle(NodeImpl.class, "ballotBox", BallotBox.class);
+            SNAPSHOT_EXECUTOR = lookup.findVarHandle(NodeImpl.class, "snapshotExecutor", SnapshotExecutor.class);
             STEP_DOWN = lookup.findVirtual(
                     NodeImpl.class,
                     "stepDown",
@@ -147,6 +151,14 @@ final class RaftNode extends NodeImpl {
         } finally {
             readLock.unlock();
         }
+    }
+
+    /** Returns null if there is no snapshot. The caller closes the result. */
+    @Nullable
+    SnapshotReader openLatestSnapshot() {
+        return ((SnapshotExecutor) SNAPSHOT_EXECUTOR.get(this))
+                .getSnapshotStorage()
+                .open();
     }
 
     /** Durably advances to at least {@code term}, and gives the vote of that term to nobody else. */

@@ -13,8 +13,11 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.Message;
 import io.fairbuzz.core.recovery.RecoveryRule.Stage;
+import java.io.IOException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -117,8 +120,17 @@ final class RaftRequestHandler {
         };
     }
 
-    /** The receiver would take an I/O error of this node for one of its own disk, and stop. */
-    private static Message readSnapshotChunk(GetFileRequest request, RpcRequestClosure closure) {
+    /** The receiver would take this node's corrupt file or I/O error for a failure of its own disk, and stop. */
+    private Message readSnapshotChunk(GetFileRequest request, RpcRequestClosure closure) {
+        boolean startsCopy = request.getFilename().equals(Snapshot.JRAFT_SNAPSHOT_META_FILE);
+        try (SnapshotReader snapshot = startsCopy ? node.openLatestSnapshot() : null) {
+            if (snapshot != null) {
+                SnapshotFiles.verifyAllFiles(snapshot);
+            }
+        } catch (IOException e) {
+            context.onFatalError().accept("groupId=" + node.getGroupId() + " cannot send its snapshot", e);
+            return RaftRpc.createError(RaftError.ENOENT, e.toString());
+        }
         Message response = FileService.getInstance().handleGetFile(request, closure);
         return response instanceof ErrorResponse error
                 ? RaftRpc.createError(RaftError.ENOENT, error.getErrorMsg())

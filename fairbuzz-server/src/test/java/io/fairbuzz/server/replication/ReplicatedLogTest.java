@@ -98,7 +98,8 @@ class ReplicatedLogTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void overloadOrTransferLeavesAPrefixWithoutGaps(boolean transfer) {
-        startGroup(ReplicationOptions.createDefault());
+        // With the default timeout, a stalled fsync could let the third member win the election.
+        startGroup(new ReplicationOptions(5_000, 8 << 20, 32 << 20));
         TestGroup.Replica leader = group.waitForLeader();
         long term = leader.stateMachine().leaderTerm;
         String follower = findFollower();
@@ -159,13 +160,39 @@ class ReplicatedLogTest {
         group.readEntries("c");
         group.getReplica("c").log().takeSnapshot().join();
         group.killNodes("c");
-        Path snapshot = Directories.listFiles(group.getDirectory("c").resolve("snapshots"))
-                .getFirst();
-        Files.writeString(snapshot.resolve(RecordingStateMachine.SNAPSHOT_FILE), "First\n");
+        corruptSnapshot("c");
 
         assertThatThrownBy(() -> group.startNode("c", MEMBERS)).hasMessageContaining("cannot start");
         assertThat(group.fatalErrors.getFirst()).contains("entries is corrupt");
-        group.fatalErrors.clear();
+        group.expectFatalErrors();
+    }
+
+    @Test
+    void corruptSnapshotStopsItsSenderAndNotItsReceiver() throws IOException {
+        group = new TestGroup(directory, ReplicationOptions.createDefault());
+        group.startNodes(List.of("a"));
+        ReplicatedLog log = group.waitForLeader().log();
+        // The second snapshot truncates the log, so that an added member needs a copy.
+        for (String entry : List.of("first", "second")) {
+            group.commitEntry(entry);
+            TestGroup.retryUntilSuccess("a snapshot is saved", log::takeSnapshot);
+        }
+        corruptSnapshot("a");
+
+        group.startNode("b", List.of("a"));
+        log.changeMembers(List.of("a", "b"));
+        TestGroup.waitUntil("the error is reported", () -> !group.fatalErrors.isEmpty());
+
+        assertThat(group.fatalErrors)
+                .allMatch(message -> message.contains("/a/snapshots/") && message.contains("is corrupt"));
+        group.expectFatalErrors();
+    }
+
+    private void corruptSnapshot(String nodeId) throws IOException {
+        Path file = Directories.listFiles(group.getDirectory(nodeId).resolve("snapshots"))
+                .getFirst()
+                .resolve(RecordingStateMachine.SNAPSHOT_FILE);
+        Files.writeString(file, Files.readString(file).replace("first", "First"));
     }
 
     @Test
@@ -182,6 +209,6 @@ class ReplicatedLogTest {
         TestGroup.waitUntil("the error is reported", () -> !group.fatalErrors.isEmpty());
         group.killNodes("a");
         assertThat(group.fatalErrors.getFirst()).contains("cannot apply an entry");
-        group.fatalErrors.clear();
+        group.expectFatalErrors();
     }
 }

@@ -48,6 +48,7 @@ final class TestGroup implements AutoCloseable {
     private final ReplicationOptions options;
     private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
     private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
+    private boolean fatalErrorsExpected;
 
     TestGroup(Path root, ReplicationOptions options) {
         this.root = root;
@@ -163,9 +164,13 @@ final class TestGroup implements AutoCloseable {
                         .join());
     }
 
+    void expectFatalErrors() {
+        fatalErrorsExpected = true;
+    }
+
     @Override
     public void close() {
         killNodes(replicas.keySet().toArray(String[]::new));
-        assertThat(fatalErrors).isEmpty();
+        assertThat(!fatalErrors.isEmpty()).as("has fatalErrors=%s", fatalErrors).isEqualTo(fatalErrorsExpected);
     }
 }
