@@ -103,6 +103,9 @@ public final class Settings {
 
     /** A parser for a path that need not exist. */
     public Path resolvePath(String text) {
+        if (text.matches("[\"'].*|.*\\s#.*")) {
+            throw new IllegalArgumentException("expected a path without quotes or a trailing comment");
+        }
         return baseDirectory.resolve(text).normalize();
     }
 

@@ -46,6 +46,8 @@ class SettingsTest {
                 "node.id|../n1",
                 "node.port|99999999999",
                 "node.host|a b",
+                "node.data_dir|\"/data\"",
+                "node.data_dir|/data # disk 2",
                 "peer.listen|0.0.0.0:7401",
                 "client.listen|host:0",
                 "client.url|ftp://host",
