@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 record ApiRequest(
         Route route, Map<String, String> pathParameters, Map<String, List<String>> queryParameters, byte[] body) {
     private static final Pattern NON_NEGATIVE_INTEGER = Pattern.compile("[0-9]{1,18}");
+    private static final Pattern SHARD_ID = Pattern.compile("0|[1-9][0-9]{0,8}");
 
     ApiRequest withBody(byte[] newBody) {
         return new ApiRequest(route, pathParameters, queryParameters, newBody);
@@ -40,6 +41,12 @@ record ApiRequest(
             throw ApiException.createFieldError(name, "an integer from " + minimum + " to " + maximum, text);
         }
         return value;
+    }
+
+    /** Returns -1 if the path parameter {@code name} is not a shard ID. */
+    int parseShardId(String name) {
+        String text = getPathParameter(name);
+        return SHARD_ID.matcher(text).matches() ? Integer.parseInt(text) : -1;
     }
 
     int getWaitMs() {

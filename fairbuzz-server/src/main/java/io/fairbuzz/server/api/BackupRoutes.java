@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 /** Exports a shard's rooms and rulings page by page, and imports such pages into a read-only shard. */
 final class BackupRoutes {
     private static final String PATH = "/v1/cluster/shards/{shard}/backup";
-    private static final Pattern SHARD_ID = Pattern.compile("0|[1-9][0-9]{0,8}");
+
     private static final Pattern HEX_KEY = Pattern.compile("([0-9a-f]{2}){0,256}");
 
     private final ShardCalls shards;
@@ -59,10 +59,10 @@ final class BackupRoutes {
     }
 
     private static int parseShard(ApiRequest request) {
-        String shard = request.getPathParameter("shard");
-        if (!SHARD_ID.matcher(shard).matches()) {
-            throw ApiException.createFieldError("shard", "a shard number", shard);
+        int shard = request.parseShardId("shard");
+        if (shard < 0) {
+            throw ApiException.createFieldError("shard", "a shard number", request.getPathParameter("shard"));
         }
-        return Integer.parseInt(shard);
+        return shard;
     }
 }

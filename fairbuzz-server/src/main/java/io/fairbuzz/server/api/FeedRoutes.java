@@ -14,11 +14,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.regex.Pattern;
 
 /** The feed of rulings. A partition is a shard, and a cursor is the count of its rulings that were already read. */
 final class FeedRoutes {
-    private static final Pattern PARTITION_ID = Pattern.compile("0|[1-9][0-9]{0,8}");
+
     private static final long MAX_CURSOR = 1L << 53;
 
     private final ShardCalls shards;
@@ -56,7 +55,7 @@ final class FeedRoutes {
                 request.getQueryInteger("after", 0, 0, MAX_CURSOR),
                 request.getPageLimit(HostLimits.DEFAULT_FEED_PAGE_SIZE),
                 request.getWaitMs());
-        return shards.callFeed(id, PARTITION_ID.matcher(id).matches() ? Integer.parseInt(id) : -1, read)
+        return shards.callFeed(id, request.parseShardId("id"), read)
                 .thenApplyAsync(reply -> createPageResponse((HostReply.FeedPage) reply), workers);
     }
 
