@@ -24,7 +24,7 @@ public final class BackupCommand implements Callable<Integer> {
     private Path outputFile;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (Files.exists(outputFile)) {
             throw new IllegalArgumentException("--output " + outputFile + " already exists");
         }

@@ -50,13 +50,14 @@ public final class BackupFile {
     }
 
     /** Saves every ruling that was committed before this call. {@code file} appears only once it is complete and durable. */
-    static Index saveCluster(AdminClient client, Path file) throws IOException {
+    static Index saveCluster(AdminClient client, Path file) throws IOException, InterruptedException {
         Index index = new Index(FORMAT_VERSION, new TreeMap<>());
+        List<Integer> shards = listShards(client);
         DurableFiles.createFile(file, partialFile -> {
             try (ZipOutputStream zip =
                     new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
                 zip.setLevel(1);
-                for (int shard : listShards(client)) {
+                for (int shard : shards) {
                     index.pageCounts().put(shard, saveShard(client, shard, zip));
                 }
                 zip.putNextEntry(new ZipEntry(INDEX_ENTRY));
@@ -67,10 +68,10 @@ public final class BackupFile {
     }
 
     /** Idempotent. Pages go in reverse order, so that whatever a value refers to is stored before it. */
-    static Index restoreCluster(AdminClient client, Path file) throws IOException {
+    static Index restoreCluster(AdminClient client, Path file) throws IOException, InterruptedException {
         try (ZipFile zip = openZip(file)) {
             Index index = readIndex(zip);
-            List<Integer> readOnlyShards = client.getStatus().shards().stream()
+            List<Integer> readOnlyShards = client.waitForCurrentStatus().shards().stream()
                     .filter(shard -> shard.readOnly())
                     .map(shard -> shard.shard())
                     .toList();
@@ -86,10 +87,10 @@ public final class BackupFile {
         }
     }
 
-    private static List<Integer> listShards(AdminClient client) throws IOException {
-        ClusterStatus status = client.getStatus();
-        if (status.controlLeader() == null || status.shards().isEmpty()) {
-            throw new IOException("the control group has no leader, so the list of shards may be incomplete");
+    private static List<Integer> listShards(AdminClient client) throws IOException, InterruptedException {
+        ClusterStatus status = client.waitForCurrentStatus();
+        if (status.shards().isEmpty()) {
+            throw new IOException("the cluster has no shards yet");
         }
         return status.shards().stream().map(shard -> shard.shard()).toList();
     }

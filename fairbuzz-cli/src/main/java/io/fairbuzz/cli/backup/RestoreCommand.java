@@ -25,7 +25,7 @@ public final class RestoreCommand implements Callable<Integer> {
     private Path backupFile;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         try (AdminClient client = new AdminClient(access.resolveOptions())) {
             int shardCount =
                     BackupFile.restoreCluster(client, backupFile).pageCounts().size();

@@ -4,17 +4,22 @@ import io.fairbuzz.client.host.HostApiException;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.client.host.HostResponse;
+import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.config.NodeConfig;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking client of the {@code /v1/cluster} routes. */
 public final class AdminClient implements AutoCloseable {
+    private static final Duration CONTROL_LEADER_TIMEOUT = Duration.ofSeconds(15);
+
     private final HostClient client;
 
     public AdminClient(HostClientOptions options) {
@@ -23,6 +28,20 @@ public final class AdminClient implements AutoCloseable {
 
     public ClusterStatus getStatus() throws IOException {
         return ClusterJson.decodeValue(sendRequest("GET", "/v1/cluster"), ClusterStatus.class);
+    }
+
+    /** Waits out an election. Without a control leader, the status is a cached map that may lack shards. */
+    public ClusterStatus waitForCurrentStatus() throws IOException, InterruptedException {
+        AtomicReference<ClusterStatus> lastStatus = new AtomicReference<>();
+        Polling.waitUntil(
+                () -> {
+                    ClusterStatus status = getStatus();
+                    lastStatus.set(status);
+                    return status.controlLeader() != null;
+                },
+                "a leader of the control group",
+                CONTROL_LEADER_TIMEOUT);
+        return Objects.requireNonNull(lastStatus.get());
     }
 
     public void setDraining(String nodeId, boolean draining) throws IOException {

@@ -20,7 +20,7 @@ class ClusterCommandsIT extends ClusterFixture {
         Ruling expectedRuling;
         try (HostClient host = new HostClient(getClientOptions())) {
             expectedRuling = playEmptyQuestion(host);
-            assertThat(host.sendOnce(0, "GET", "/v1/rooms/r99-0123456789abcdef", null)
+            assertThat(host.sendWithRetry(0, "GET", "/v1/rooms/r99-0123456789abcdef", null)
                             .join()
                             .status())
                     .isEqualTo(404);

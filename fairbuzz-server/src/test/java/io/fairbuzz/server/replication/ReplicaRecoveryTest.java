@@ -34,6 +34,14 @@ class ReplicaRecoveryTest {
         group.close();
     }
 
+    /** Stops the node for the copy, because an election would replace its vote file meanwhile. */
+    private void saveDiskCopy(String nodeId, String copyName) throws IOException {
+        group.killNodes(nodeId);
+        group.replaceDirectory(copyName, nodeId);
+        group.startNode(nodeId, MEMBERS);
+        group.readEntries(nodeId);
+    }
+
     /** Waits longer than plain Raft needs to elect a leader. */
     private void assertUnavailable(String... nodeIds) throws InterruptedException {
         Thread.sleep(3 * ELECTION_TIMEOUT_MILLIS);
@@ -47,7 +55,7 @@ class ReplicaRecoveryTest {
     @ParameterizedTest
     @ValueSource(strings = {"old", "empty"})
     void rulingHeldOnlyByTwoReplicasSurvivesTheLossOfOneDisk(String disk) throws Exception {
-        group.replaceDirectory("old", "b");
+        saveDiskCopy("b", "old");
         group.killNodes("c");
         group.commitEntry("ruling");
         group.killNodes("a", "b");
@@ -77,8 +85,8 @@ class ReplicaRecoveryTest {
     @Test
     void removedReplicasAndAnEmptyDiskDoNotReviveAnOldMembership() throws Exception {
         List<String> newMembers = List.of("a", "d", "e");
-        group.replaceDirectory("old-b", "b");
-        group.replaceDirectory("old-c", "c");
+        saveDiskCopy("b", "old-b");
+        saveDiskCopy("c", "old-c");
         group.startNode("d", MEMBERS);
         group.startNode("e", newMembers);
         group.changeMembers(newMembers);
