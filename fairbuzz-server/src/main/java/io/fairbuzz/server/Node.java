@@ -26,7 +26,7 @@ import io.fairbuzz.server.storage.RocksStore;
 import io.fairbuzz.server.transport.CertificateAuthority;
 import io.fairbuzz.server.transport.NettyNodeTransport;
 import io.fairbuzz.server.transport.NodeCredentials;
-import io.fairbuzz.server.warmup.HeapPreToucher;
+import io.fairbuzz.server.warmup.CollectionScheduler;
 import io.fairbuzz.server.warmup.NodeWarmUp;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -167,7 +167,7 @@ public final class Node implements AutoCloseable {
                 portOptions, router, security, (roomId, _) -> endpoints.selectEndpoints(roomId, config.nodeId())));
         transport.addDisconnectListener(clientPort::onNodeDisconnected);
         openClientPort.complete(clientPort);
-        addComponent(new HeapPreToucher(clientPort::getPlayerConnectionCount));
+        addComponent(CollectionScheduler.start());
         warmUp = addComponent(NodeWarmUp.start(
                 config.dataDirectory().resolve("warm-up"),
                 restarted,
