@@ -16,6 +16,11 @@ final class CommitPipeline {
     /** An entry costs far more than a record, so records that no room is waiting for are collected for this long. */
     private static final long LAZY_DELAY_MICROS = 40_000;
 
+    /** In a stream of joins, one entry then carries all that arrive within this time. */
+    private static final long PACED_INTERVAL_MICROS = 10_000;
+
+    private static final int PACED_BURST_COUNT = 10;
+
     /** Further records wait for a commit, which makes entries larger as load grows. */
     private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
@@ -43,6 +48,7 @@ final class CommitPipeline {
 
     private @Nullable BinaryWriter openEntry;
     private long openEntryDueAt;
+    private long nextPacedEntryAt = Long.MIN_VALUE;
     private long proposedCount;
     private long appliedCount;
 
@@ -91,6 +97,11 @@ final class CommitPipeline {
         openEntryDueAt = Long.MIN_VALUE;
     }
 
+    /** Like {@link #expediteCommit}, unless entries already follow each other faster than the paced interval. */
+    void requestPacedCommit() {
+        openEntryDueAt = Math.min(openEntryDueAt, nextPacedEntryAt);
+    }
+
     void flush(long now) {
         if (openEntry != null && now >= openEntryDueAt && uncommitted.size() < MAX_ENTRIES_IN_FLIGHT) {
             appendEntry(openEntry);
@@ -120,7 +131,10 @@ final class CommitPipeline {
 
     private void appendEntry(BinaryWriter entry) {
         openEntry = null;
-        uncommitted.add(new AppendedEntry(proposedCount, environment.readClock()));
+        long now = environment.readClock();
+        nextPacedEntryAt = Math.clamp(nextPacedEntryAt, now - PACED_BURST_COUNT * PACED_INTERVAL_MICROS, now)
+                + PACED_INTERVAL_MICROS;
+        uncommitted.add(new AppendedEntry(proposedCount, now));
         environment.appendEntry(term, entry.toByteArray());
     }
 }

@@ -29,7 +29,15 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     /** In a burst an idle loop sleeps for this long, because one wake-up for each answer costs more than reading it. */
     private static final long BURST_POLL_INTERVAL_NANOS = 1_500_000;
 
+    /** Socket events that follow each other faster than this count as a burst. */
+    private static final long HIGH_RATE_EVENT_INTERVAL_MICROS = 1_000;
+
+    private static final long EVENT_BUCKET_THRESHOLD_MICROS = 100_000;
+
     private static final long JOIN_SLICE_MICROS = 1_000;
+
+    /** The joins of one batch share a packet to the primary, and find their code in the CPU's caches. */
+    private static final long JOIN_BATCH_INTERVAL_MICROS = 20_000;
 
     /** A join backlog is an overload after this long, and a refused connection for this long. */
     private static final long OVERLOAD_MICROS = 500_000;
@@ -48,6 +56,11 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     private @Nullable Future<?> tick;
     private long tickIntervalMicros;
     private long joinBacklogSinceMicros;
+    private long nextJoinBatchMicros = Long.MIN_VALUE;
+
+    /** A leaky bucket of socket events, as the time at which it will be empty. */
+    private long eventBucketEmptyMicros = Long.MIN_VALUE;
+
     private long refusingUntilMicros = Long.MIN_VALUE;
 
     GatewayEventLoop(IoEventLoopGroup parent, Executor executor, boolean useEpoll) {
@@ -128,28 +141,53 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
             while (!dueTimeouts.isEmpty() && dueTimeouts.getFirst().deadlineMicros() < drainedUntilMicros) {
                 dueTimeouts.removeFirst().action().run();
             }
-            long joinDeadlineMicros = getNowMicros() + JOIN_SLICE_MICROS;
-            while (!pendingJoins.isEmpty() && getNowMicros() < joinDeadlineMicros) {
-                pendingJoins.removeFirst().run();
-            }
+            boolean hasDueJoins = runJoinSlice();
             long intervalMicros = service == null ? 0 : service.advanceTime(getNowMicros(), drainedUntilMicros);
             if (intervalMicros > 0 && intervalMicros != tickIntervalMicros && !isShuttingDown()) {
                 restartTick(intervalMicros);
             }
             // A write may notify the service, which needs another iteration to act on it.
             boolean hasWritten = writeScheduler.writeSlice();
-            boolean idle = intervalMicros > 0 && !hasWritten && dueTimeouts.isEmpty() && pendingJoins.isEmpty();
-            if (idle && writeScheduler.hasBacklog() && !hasTasks()) {
+            boolean idle = intervalMicros > 0 && !hasWritten && dueTimeouts.isEmpty() && !hasDueJoins;
+            if (idle && (writeScheduler.hasBacklog() || isEventRateHigh()) && !hasTasks()) {
                 LockSupport.parkNanos(BURST_POLL_INTERVAL_NANOS);
             }
             drainTracker.setBlockingAllowed(idle);
             int eventCount = super.runIo();
             drainTracker.completeIteration();
+            recordEvents(eventCount);
             return eventCount;
         } catch (RuntimeException | Error failure) {
             FatalError.halt("a client event loop failed", failure);
             throw failure;
         }
+    }
+
+    /** Returns whether due joins remain. */
+    private boolean runJoinSlice() {
+        long startMicros = getNowMicros();
+        if (pendingJoins.isEmpty() || startMicros < nextJoinBatchMicros) {
+            return false;
+        }
+        while (!pendingJoins.isEmpty()) {
+            if (getNowMicros() - startMicros >= JOIN_SLICE_MICROS) {
+                return true;
+            }
+            pendingJoins.removeFirst().run();
+        }
+        nextJoinBatchMicros = startMicros + JOIN_BATCH_INTERVAL_MICROS;
+        return false;
+    }
+
+    private void recordEvents(int eventCount) {
+        long nowMicros = getNowMicros();
+        eventBucketEmptyMicros = Math.min(
+                Math.max(eventBucketEmptyMicros, nowMicros) + eventCount * HIGH_RATE_EVENT_INTERVAL_MICROS,
+                nowMicros + 2 * EVENT_BUCKET_THRESHOLD_MICROS);
+    }
+
+    private boolean isEventRateHigh() {
+        return eventBucketEmptyMicros > getNowMicros() + EVENT_BUCKET_THRESHOLD_MICROS;
     }
 
     /** A blocked poll cannot be told from a pause, so the interval is also the resolution of arrival times. */
