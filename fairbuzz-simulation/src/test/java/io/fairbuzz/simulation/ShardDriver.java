@@ -136,6 +136,12 @@ final class ShardDriver implements ReplicaEnvironment {
         return true;
     }
 
+    /** Even shards split every room's fan-outs and rankings, so that faults and joins fall between their steps. */
+    @Override
+    public int getStepPlayerCount() {
+        return shard % 2 == 0 ? 2 : ReplicaEnvironment.super.getStepPlayerCount();
+    }
+
     @Override
     public String toString() {
         return thread.toString();

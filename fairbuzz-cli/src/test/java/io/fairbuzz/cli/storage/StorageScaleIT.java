@@ -182,7 +182,7 @@ class StorageScaleIT {
                 round,
                 question.getAnswerCount(),
                 question.getCutoffMicros(),
-                new Ranking(roomId, question).getShared().summary().digest(),
+                Ranking.compute(roomId, question).getShared().summary().digest(),
                 new CloseEvidence(CloseEvidence.Reason.ALL_RESPONDED, 1_100_000, 11_200_000, 0, false)));
     }
 

@@ -59,7 +59,7 @@ public final class Archive {
                 findValue(ArchiveKeys.createDepartureKey(roomId, playerId), BinaryReader::readInt), 0);
     }
 
-    public void putRuling(RulingHeader header, List<PlayerResult> results, long feedPosition) {
+    public void putRuling(RulingHeader header, QuestionResults results, long feedPosition) {
         String roomId = header.summary().roomId();
         int question = header.summary().question();
         ResultWriter writer = new ResultWriter(header, results);
@@ -72,6 +72,12 @@ public final class Archive {
         store.put(
                 ArchiveKeys.createFeedKey(feedPosition),
                 new BinaryWriter().writeString(roomId).writeNumber(question).toByteArray());
+    }
+
+    public boolean hasUnfinishedWrites() {
+        synchronized (unfinishedWriters) {
+            return !unfinishedWriters.isEmpty();
+        }
     }
 
     /** Does one step of the writes that {@link #putRuling} left over, and returns whether more remain. */
@@ -108,7 +114,10 @@ public final class Archive {
         if (pageCount <= 1) {
             return pageCount == 0 ? null : findInPage(header, 0, playerId);
         }
-        finishWrites();
+        ResultWriter writer = findUnfinishedWriter(header);
+        if (writer != null) {
+            return writer.results.findResult(playerId);
+        }
         BinaryReader bucket = requireValue(ArchiveKeys.createIndexKey(
                 header.summary().roomId(), header.summary().question(), ResultPages.selectBucket(playerId, pageCount)));
         PlayerResult result = null;
@@ -177,13 +186,21 @@ public final class Archive {
         return null;
     }
 
-    private List<PlayerResult> readPage(RulingHeader header, int page) {
+    private @Nullable ResultWriter findUnfinishedWriter(RulingHeader header) {
         synchronized (unfinishedWriters) {
             for (ResultWriter writer : unfinishedWriters) {
                 if (writer.header.equals(header)) {
-                    return writer.getPage(page);
+                    return writer;
                 }
             }
+            return null;
+        }
+    }
+
+    private List<PlayerResult> readPage(RulingHeader header, int page) {
+        ResultWriter writer = findUnfinishedWriter(header);
+        if (writer != null) {
+            return writer.getPage(page);
         }
         return requireValue(ArchiveKeys.createResultsKey(
                         header.summary().roomId(), header.summary().question(), page))

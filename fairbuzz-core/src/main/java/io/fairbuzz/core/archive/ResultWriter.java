@@ -9,12 +9,12 @@ import java.util.List;
 final class ResultWriter {
     final RulingHeader header;
 
-    private final List<PlayerResult> results;
+    final QuestionResults results;
     private final int pageCount;
     private final BinaryWriter[] buckets;
     private int nextPage;
 
-    ResultWriter(RulingHeader header, List<PlayerResult> results) {
+    ResultWriter(RulingHeader header, QuestionResults results) {
         this.header = header;
         this.results = results;
         this.pageCount = ResultPages.countPages(header);
@@ -49,7 +49,9 @@ final class ResultWriter {
 
     /** For any thread. */
     List<PlayerResult> getPage(int page) {
-        return results.subList(
-                page * ResultPages.PAGE_SIZE, Math.min(results.size(), (page + 1) * ResultPages.PAGE_SIZE));
+        return results.getResults()
+                .subList(
+                        page * ResultPages.PAGE_SIZE,
+                        Math.min(header.resultCount(), (page + 1) * ResultPages.PAGE_SIZE));
     }
 }

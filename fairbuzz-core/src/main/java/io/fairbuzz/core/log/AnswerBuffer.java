@@ -2,6 +2,7 @@ package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,8 +47,8 @@ final class AnswerBuffer {
         return reactionsMicros[index];
     }
 
-    byte[] readDigestInput(int index) {
-        return encoded.createReader(offsets[index]).readBytes();
+    void updateDigest(MessageDigest digest, int index) {
+        digest.update(encoded.createReader(offsets[index]).readBytes());
     }
 
     Participant readParticipant(int index) {

@@ -47,7 +47,7 @@ public final class ShardState {
 
     /** Applies a committed record and returns whether it took effect. */
     public boolean applyRecord(LogRecord record) {
-        return applyRecord(record, Ranking::new);
+        return applyRecord(record, Ranking::compute);
     }
 
     /** Like {@link #applyRecord(LogRecord)}. Through {@code ranker}, the primary supplies the ranking that it has computed already. */
@@ -206,7 +206,7 @@ public final class ShardState {
                         ruling.evidence(),
                         question.getSettings().bodyHash(),
                         ranking.getResults().size()),
-                ranking.getResults(),
+                ranking,
                 ++rulingCount);
         room.openQuestion = null;
         room.header = new RoomHeader(room.getSettings(), ruling.question());

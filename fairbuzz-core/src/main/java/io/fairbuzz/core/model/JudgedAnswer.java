@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /** An answer with its verdict: {@code refusal} is null if it is accepted. */
 public record JudgedAnswer(Answer answer, @Nullable RefusalReason refusal, AnswerEvidence evidence)
         implements Encodable {
+    private static final RefusalReason[] REFUSAL_REASONS = RefusalReason.values();
+
     /** Returns the verdict for a later answer of the player whom this one binds. */
     public @Nullable RefusalReason judgeRetry(Answer retry) {
         return answer.equals(retry) ? refusal : RefusalReason.CONFLICTING_RETRY;
@@ -15,7 +17,7 @@ public record JudgedAnswer(Answer answer, @Nullable RefusalReason refusal, Answe
 
     public static JudgedAnswer read(BinaryReader reader) {
         return new JudgedAnswer(
-                Answer.read(reader), reader.readOptionalEnum(RefusalReason.values()), AnswerEvidence.read(reader));
+                Answer.read(reader), reader.readOptionalEnum(REFUSAL_REASONS), AnswerEvidence.read(reader));
     }
 
     @Override

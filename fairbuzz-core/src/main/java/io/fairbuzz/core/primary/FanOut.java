@@ -2,18 +2,54 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.link.PrimaryMessage;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
-/** Groups the recipients of a prompt or ruling by gateway, so that the shared part is sent once for many players. */
+/**
+ * Sends a prompt or ruling to a room, in steps so that other rooms do not wait for a large one. It groups the recipients
+ * by gateway, so that the shared part is sent once for many players.
+ */
 final class FanOut<R> {
+    /** Marks the players that were visited, without keeping this object reachable. */
+    private final Object mark = new Object();
+
+    private final Player[] players;
+    private final BiConsumer<Player, FanOut<R>> addRecipients;
     private final Function<List<R>, PrimaryMessage> createMessage;
     private final Map<GatewayLink, List<R>> recipientsByLink = new LinkedHashMap<>();
+    private int nextIndex;
 
-    FanOut(Function<List<R>, PrimaryMessage> createMessage) {
+    /** {@code addRecipients} runs once for each of {@code players}, and calls {@link #addRecipient} for their connections. */
+    FanOut(
+            Collection<Player> players,
+            BiConsumer<Player, FanOut<R>> addRecipients,
+            Function<List<R>, PrimaryMessage> createMessage) {
+        this.players = players.toArray(new Player[0]);
+        this.addRecipients = addRecipients;
         this.createMessage = createMessage;
+    }
+
+    /** Visits up to {@code maxPlayerCount} further players, and returns whether everything has been sent. */
+    boolean runStep(int maxPlayerCount) {
+        int endIndex = nextIndex + Math.min(maxPlayerCount, players.length - nextIndex);
+        while (nextIndex < endIndex) {
+            visitPlayer(players[nextIndex++]);
+        }
+        if (nextIndex < players.length) {
+            return false;
+        }
+        sendRemaining();
+        return true;
+    }
+
+    /** Puts the message for {@code player}, if it is still due, ahead of whatever is sent to that player next. */
+    void sendNow(Player player) {
+        visitPlayer(player);
+        sendRemaining();
     }
 
     void addRecipient(GatewayLink link, R recipient) {
@@ -26,7 +62,15 @@ final class FanOut<R> {
         }
     }
 
-    void sendRemaining() {
+    private void visitPlayer(Player player) {
+        if (player.fanOutMark != mark) {
+            player.fanOutMark = mark;
+            addRecipients.accept(player, this);
+        }
+    }
+
+    private void sendRemaining() {
         recipientsByLink.forEach((link, recipients) -> link.sendMessage(createMessage.apply(recipients)));
+        recipientsByLink.clear();
     }
 }

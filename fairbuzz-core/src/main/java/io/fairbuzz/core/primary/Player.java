@@ -10,6 +10,7 @@ import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.timing.UnexplainedDelayBucket;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seated player's presence, combined over their connections. A player is present while a connection is not away or
@@ -45,6 +46,13 @@ final class Player {
 
     /** Maintained by {@link Round}. */
     boolean awaited;
+
+    /** The index of the answer that this primary has bound and not yet sent the ruling for, or -1. */
+    int answerIndex = -1;
+
+    /** Maintained by {@link FanOut}. */
+    @Nullable
+    Object fanOutMark;
 
     private final PrimaryContext context;
 

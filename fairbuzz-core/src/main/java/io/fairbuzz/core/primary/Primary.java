@@ -89,6 +89,7 @@ final class Primary {
             }
             context.absences.expireTimers(now);
         }
+        context.busyRooms.removeIf(PrimaryRoom::runStep);
         context.changedRounds.removeIf(round -> round.processChanges(now));
         for (GatewayLink link = context.unflushedLinks.poll(); link != null; link = context.unflushedLinks.poll()) {
             link.flush();
@@ -97,7 +98,7 @@ final class Primary {
         boolean idle = links.isEmpty() && context.rooms.isEmpty() && context.pipeline.isIdle();
         long intervalMicros = idle ? IDLE_TICK_MICROS : PrimaryContext.TICK_MICROS;
         context.serviceClock.setTickInterval(intervalMicros);
-        return intervalMicros;
+        return context.busyRooms.isEmpty() ? intervalMicros : 0;
     }
 
     void stop() {

@@ -37,6 +37,9 @@ final class PrimaryContext {
     /** Rounds that may be able to close, or that have a cutoff to announce. */
     final Set<Round> changedRounds = new LinkedHashSet<>();
 
+    /** Rooms with an unfinished fan-out or ranking. */
+    final Set<PrimaryRoom> busyRooms = new LinkedHashSet<>();
+
     final Queue<GatewayLink> unflushedLinks = new ArrayDeque<>();
 
     private long settledAt;

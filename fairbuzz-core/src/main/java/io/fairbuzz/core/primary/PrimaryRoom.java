@@ -33,6 +33,9 @@ final class PrimaryRoom {
     /** Not null exactly while the committed room has an open question. */
     private @Nullable Round round;
 
+    /** The last prompt or ruling, until it is sent to everybody. */
+    private @Nullable FanOut<?> fanOut;
+
     private PrimaryRoom(PrimaryContext context, Room committed) {
         this.context = context;
         this.id = committed.getId();
@@ -84,7 +87,7 @@ final class PrimaryRoom {
         }
         Attachment attachment = player.attachConnection(link, join);
         context.pipeline.runAfterCommit(() -> sendWelcome(attachment, join.lastRuling()));
-        context.pipeline.expediteCommit();
+        context.pipeline.requestPacedCommit();
     }
 
     void removePlayer(Player player) {
@@ -103,6 +106,32 @@ final class PrimaryRoom {
     void startRound(Question committed, long proposedAt) {
         round = new Round(context, this, committed, QuestionAge.createProposed(proposedAt, context.readClock()));
         round.sendPrompts();
+    }
+
+    /** Completes the previous fan-out, and runs the first step of {@code next}. */
+    void startFanOut(FanOut<?> next) {
+        if (fanOut != null) {
+            fanOut.runStep(Integer.MAX_VALUE);
+        }
+        fanOut = next;
+        if (!runStep()) {
+            context.busyRooms.add(this);
+        }
+    }
+
+    boolean hasFanOut() {
+        return fanOut != null;
+    }
+
+    /** Continues the fan-out or the ranking, and returns whether it is complete. */
+    boolean runStep() {
+        if (fanOut == null) {
+            return round == null || round.continueRanking();
+        }
+        if (fanOut.runStep(context.environment.getStepPlayerCount())) {
+            fanOut = null;
+        }
+        return fanOut == null;
     }
 
     /** Ends the round, whose ruling is committed. */
@@ -156,6 +185,10 @@ final class PrimaryRoom {
         Player player = attachment.player;
         if (!player.attachments.contains(attachment)) {
             return;
+        }
+        if (fanOut != null) {
+            // The older connections get the message first, as in a fan-out without steps, and this one gets it once.
+            fanOut.sendNow(player);
         }
         attachment.welcomed = true;
         attachment.link.sendMessage(new PrimaryMessage.Welcome(attachment.handle, settings));

@@ -23,6 +23,16 @@ public interface ReplicaEnvironment {
     /** Returns whether this node, which is an endpoint of all the shard's rooms, accepts players. */
     boolean isAcceptingPlayers();
 
+    /** Returns how many players one step of a ranking or fan-out handles. The other rooms are served between steps. */
+    default int getStepPlayerCount() {
+        return 2048;
+    }
+
+    /** Returns for how much longer to delay work that no player waits for, and that has been ready since {@code readyAt}. */
+    default long getBackgroundDelayMicros(long readyAt) {
+        return 0;
+    }
+
     /** Reports a ruling that was committed {@code waitMicros} after the question's last answer or pass arrived. */
     default void observeRuling(CloseEvidence evidence, long waitMicros) {}
 

@@ -1,5 +1,7 @@
 package io.fairbuzz.core.primary;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.link.AnswerTiming;
 import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.link.PrimaryMessage;
@@ -7,6 +9,7 @@ import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Ranking;
+import io.fairbuzz.core.log.RankingBuilder;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Round {
     private static final long CUTOFF_NOTICE_INTERVAL_MICROS = 50_000;
 
+    /** A large room usually closes on a pass or a deadline, so it is ranked in advance after this long without an answer. */
+    private static final long EARLY_RANKING_DELAY_MICROS = 50_000;
+
     /** The only players of a node can feign its isolation together, and would otherwise keep a question open. */
     private static final int MAX_ISOLATION_COUNT = 10;
 
@@ -40,10 +46,14 @@ final class Round {
     private final Question decided;
 
     private final Map<String, Integer> isolationCountsByPlayer = new HashMap<>();
+    /** The ranking of the answers in {@link #decided}, or null if it has not been started since the last one. */
+    private @Nullable RankingBuilder rankingBuilder;
+
     private int awaitedCount;
     private boolean closed;
     private long maxAllowanceMicros;
     private long lastResponseAt;
+    private long lastAnswerAt;
     private long announcedCutoffMicros;
     private long nextCutoffNoticeAt = Long.MIN_VALUE;
 
@@ -56,6 +66,7 @@ final class Round {
         this.decided = committed.copy();
         this.maxAllowanceMicros = room.settings.minAllowanceMicros();
         this.lastResponseAt = age.openedLatest();
+        this.lastAnswerAt = lastResponseAt;
         this.announcedCutoffMicros = committed.getCutoffMicros();
         context.changedRounds.add(this);
     }
@@ -82,20 +93,7 @@ final class Round {
     }
 
     void sendPrompts() {
-        FanOut<PrimaryMessage.PromptRecipient> fanOut = new FanOut<>(this::createPrompt);
-        for (Player player : room.players.values()) {
-            refreshAwaited(player);
-            Participant participant = committed.findParticipant(player.id);
-            for (Attachment attachment : player.attachments) {
-                if (participant != null && attachment.welcomed) {
-                    fanOut.addRecipient(
-                            attachment.link,
-                            new PrimaryMessage.PromptRecipient(
-                                    attachment.handle, participant.eligible(), player.attachments.size() > 1));
-                }
-            }
-        }
-        fanOut.sendRemaining();
+        room.startFanOut(new FanOut<>(room.players.values(), this::addPromptRecipients, this::createPrompt));
     }
 
     void resumeConnection(Attachment attachment) {
@@ -127,6 +125,12 @@ final class Round {
         lastResponseAt = context.readClock();
         JudgedAnswer judged = judgeAnswer(player, participant, message, lastResponseAt - message.heldMicros());
         long previousCutoffMicros = decided.getCutoffMicros();
+        player.answerIndex = decided.getAnswerCount();
+        lastAnswerAt = lastResponseAt;
+        rankingBuilder = null;
+        if (player.answerIndex == context.environment.getStepPlayerCount()) {
+            context.changedRounds.add(this);
+        }
         decided.bindAnswer(player.id, judged);
         boolean lowersCutoff = decided.getCutoffMicros() < previousCutoffMicros;
         context.pipeline.proposeDecision(new LogRecord.BindAnswer(room.id, getNumber(), player.id, judged), () -> {
@@ -179,15 +183,29 @@ final class Round {
         if (closed) {
             return true;
         }
-        if (awaitedCount == 0 && (decided.getUndecidedCount() == 0 || context.isSettled(now))) {
-            proposeRuling(now);
+        // The prompts' fan-out counts the awaited players.
+        boolean mayClose =
+                awaitedCount == 0 && !room.hasFanOut() && (decided.getUndecidedCount() == 0 || context.isSettled(now));
+        boolean large = decided.getAnswerCount() > context.environment.getStepPlayerCount();
+        if (rankingBuilder == null && (mayClose || (large && now - lastAnswerAt >= EARLY_RANKING_DELAY_MICROS))) {
+            rankingBuilder = new RankingBuilder(room.id, decided);
+        }
+        if (!continueRanking()) {
+            context.busyRooms.add(room);
+        } else if (mayClose) {
+            proposeRuling(requireNonNull(rankingBuilder).buildRanking(), now);
             return true;
         }
         if (getCutoffMicros() < announcedCutoffMicros && now >= nextCutoffNoticeAt) {
             nextCutoffNoticeAt = now + CUTOFF_NOTICE_INTERVAL_MICROS;
             announceCutoff();
         }
-        return awaitedCount > 0 && getCutoffMicros() == announcedCutoffMicros;
+        return !large && awaitedCount > 0 && getCutoffMicros() == announcedCutoffMicros;
+    }
+
+    /** Runs a step of the ranking, if one was started, and returns whether no step remains. */
+    boolean continueRanking() {
+        return rankingBuilder == null || rankingBuilder.runStep(context.environment.getStepPlayerCount());
     }
 
     /** {@code arrivedLatest} is on the primary's clock. */
@@ -220,9 +238,8 @@ final class Round {
         links.forEach(link -> link.sendMessage(new PrimaryMessage.Cutoff(room.id, getNumber(), announcedCutoffMicros)));
     }
 
-    private void proposeRuling(long now) {
+    private void proposeRuling(Ranking ranking, long now) {
         closed = true;
-        Ranking ranking = new Ranking(room.id, decided);
         context.proposedRankings.put(room.id, ranking);
         CloseEvidence evidence = new CloseEvidence(
                 findCloseReason(),
@@ -257,22 +274,35 @@ final class Round {
     }
 
     private void sendRulings(Ranking ranking) {
-        FanOut<PrimaryMessage.RulingRecipient> fanOut =
-                new FanOut<>(recipients -> new PrimaryMessage.Ruling(ranking.getShared(), recipients));
+        room.startFanOut(new FanOut<PrimaryMessage.RulingRecipient>(
+                room.players.values(),
+                (player, fanOut) -> addRulingRecipients(player, fanOut, ranking),
+                recipients -> new PrimaryMessage.Ruling(ranking.getShared(), recipients)));
+    }
 
-        for (Player player : room.players.values()) {
-            PlayerOutcome outcome = ranking.findOutcome(player.id);
-            if (outcome == null) {
-                continue;
-            }
-            for (Attachment attachment : player.attachments) {
-                if (attachment.welcomed) {
-                    fanOut.addRecipient(
-                            attachment.link, new PrimaryMessage.RulingRecipient(attachment.handle, outcome));
-                }
+    private void addPromptRecipients(Player player, FanOut<PrimaryMessage.PromptRecipient> fanOut) {
+        refreshAwaited(player);
+        // The opening fixed both fields that are read here, so they are committed.
+        Participant participant = decided.findParticipant(player.id);
+        for (Attachment attachment : player.attachments) {
+            if (participant != null && participant.seated() && attachment.welcomed) {
+                fanOut.addRecipient(
+                        attachment.link,
+                        new PrimaryMessage.PromptRecipient(
+                                attachment.handle, participant.eligible(), player.attachments.size() > 1));
             }
         }
-        fanOut.sendRemaining();
+    }
+
+    private static void addRulingRecipients(
+            Player player, FanOut<PrimaryMessage.RulingRecipient> fanOut, Ranking ranking) {
+        PlayerOutcome outcome = ranking.findOutcome(player.id, player.answerIndex);
+        player.answerIndex = -1;
+        for (Attachment attachment : player.attachments) {
+            if (outcome != null && attachment.welcomed) {
+                fanOut.addRecipient(attachment.link, new PrimaryMessage.RulingRecipient(attachment.handle, outcome));
+            }
+        }
     }
 
     private PrimaryMessage createPrompt(List<PrimaryMessage.PromptRecipient> recipients) {

@@ -27,6 +27,9 @@ public final class ShardReplica {
 
     private @Nullable Primary primary;
 
+    /** Since when the archive has had unfinished writes, or {@link Long#MAX_VALUE}. */
+    private long writesPendingSince = Long.MAX_VALUE;
+
     /** {@code readOnly} marks a shard that holds a restored backup. */
     public ShardReplica(ReplicaEnvironment environment, ShardState state, boolean readOnly) {
         this.environment = environment;
@@ -103,7 +106,7 @@ public final class ShardReplica {
     /** Runs the due timers, sends the queued messages, proposes the queued records, and returns the microseconds until the next call is due. */
     public long flush() {
         long intervalMicros = primary == null ? Long.MAX_VALUE : primary.flush();
-        return state.getArchive().continueWrites() ? 0 : intervalMicros;
+        return Math.min(intervalMicros, continueArchiveWrites());
     }
 
     public boolean isLeading() {
@@ -112,5 +115,18 @@ public final class ShardReplica {
 
     public ShardState getState() {
         return state;
+    }
+
+    /** Returns the microseconds until the next step is due. */
+    private long continueArchiveWrites() {
+        if (state.getArchive().hasUnfinishedWrites()) {
+            writesPendingSince = Math.min(writesPendingSince, environment.readClock());
+            long delayMicros = environment.getBackgroundDelayMicros(writesPendingSince);
+            if (delayMicros > 0 || state.getArchive().continueWrites()) {
+                return delayMicros;
+            }
+        }
+        writesPendingSince = Long.MAX_VALUE;
+        return Long.MAX_VALUE;
     }
 }

@@ -52,7 +52,7 @@ class ShardStateTest {
 
     static Ranking closeQuestion(ShardState state) {
         var question = state.findOpenQuestion(ROOM, 1);
-        var ranking = new Ranking(ROOM, question);
+        var ranking = Ranking.compute(ROOM, question);
         assertThat(state.applyRecord(new LogRecord.Ruling(
                         ROOM,
                         1,
@@ -118,6 +118,7 @@ class ShardStateTest {
         var entries = expected.stream().map(PlayerResult::toRankingEntry).toList();
         var archive = state.getArchive();
         var header = archive.findRuling(ROOM, 1);
+        assertThat(archive.findResult(header, expected.getLast().playerId())).isEqualTo(expected.getLast());
         assertThat(archive.continueWrites()).isTrue();
         assertThat(archive.readRanking(header, 0, 10_000)).isEqualTo(entries);
         state.saveLiveState();

@@ -33,6 +33,7 @@ final class ShardFixture implements ReplicaEnvironment {
     long now = 1_000_000_000;
     boolean commitsHeld;
     int lateWinnerCount;
+    int stepPlayerCount = ReplicaEnvironment.super.getStepPlayerCount();
 
     private final Queue<Runnable> packets = new ArrayDeque<>();
     private final Queue<Map.Entry<Long, Runnable>> timers = new PriorityQueue<>(Map.Entry.comparingByKey());
@@ -208,6 +209,11 @@ final class ShardFixture implements ReplicaEnvironment {
     @Override
     public boolean isAcceptingPlayers() {
         return true;
+    }
+
+    @Override
+    public int getStepPlayerCount() {
+        return stepPlayerCount;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.PlayerIdentity;
+import io.fairbuzz.server.shard.BurstThrottle;
 import io.fairbuzz.server.shard.LinkRouter;
 import java.security.SecureRandom;
 import java.util.HashSet;
@@ -43,6 +44,7 @@ final class GatewayDriver implements PlayerService {
     private final ClientSecurity security;
     private final EndpointProvider endpoints;
     private final Gateway gateway;
+    private final BurstThrottle burstThrottle;
     private long tickedAtMicros = GatewayEventLoop.getNowMicros() - MIN_TICK_INTERVAL_MICROS;
     private long busyUntilMicros = tickedAtMicros;
     private long tickIntervalMicros;
@@ -59,6 +61,7 @@ final class GatewayDriver implements PlayerService {
         this.loop = loop;
         this.security = security;
         this.endpoints = endpoints;
+        this.burstThrottle = router.getBurstThrottle();
         long gatewayId = new SecureRandom().nextLong();
         this.gateway = new Gateway(
                 gatewayId,
@@ -87,6 +90,10 @@ final class GatewayDriver implements PlayerService {
         boolean inBurst = loop.getWriteScheduler().hasBacklog();
         deliverPackets(nowMicros);
         inboxBacklog.recordTurn(!inbox.isEmpty(), nowMicros);
+        if (inBurst || !inbox.isEmpty()) {
+            busyUntilMicros = nowMicros + BUSY_MICROS;
+            burstThrottle.recordBacklog(System.nanoTime());
+        }
         if (nowMicros - tickedAtMicros >= MIN_TICK_INTERVAL_MICROS) {
             tickedAtMicros = nowMicros;
             if (loop.isOverloaded(nowMicros) || inboxBacklog.isOverloaded(nowMicros)) {

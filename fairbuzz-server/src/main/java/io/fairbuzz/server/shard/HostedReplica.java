@@ -31,7 +31,6 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
             ReplicationService replication,
             LinkRouter router,
             ShardMetrics metrics,
-            FollowerThrottle followerThrottle,
             BooleanSupplier acceptingPlayers) {}
 
     final ShardThread thread;
@@ -90,7 +89,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
         long receivedAtNanos = System.nanoTime();
         thread.execute(() -> {
             if (!replayed && !replica.isLeading()) {
-                services.followerThrottle().waitUntilQuiet(receivedAtNanos);
+                services.router().getBurstThrottle().waitUntilQuiet(receivedAtNanos);
             }
             replica.applyEntry(term, data, replayed);
         });
@@ -162,9 +161,13 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
     }
 
     @Override
+    public long getBackgroundDelayMicros(long readyAt) {
+        return services.router().getBurstThrottle().getDelayNanos(readyAt * 1000, System.nanoTime()) / 1000;
+    }
+
+    @Override
     public void observeRuling(CloseEvidence evidence, long waitMicros) {
         services.metrics().recordRuling(evidence, waitMicros);
-        services.followerThrottle().recordRuling(activity.seatCount());
     }
 
     @Override

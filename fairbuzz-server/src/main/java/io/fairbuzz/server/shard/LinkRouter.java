@@ -40,6 +40,7 @@ public final class LinkRouter {
     private final ClusterView cluster;
     private final Map<Long, GatewayInbox> gateways = new ConcurrentHashMap<>();
     private final Map<Integer, ReplicaInbox> replicas = new ConcurrentHashMap<>();
+    private final BurstThrottle burstThrottle = new BurstThrottle();
 
     public LinkRouter(NodeTransport transport, ClusterView cluster) {
         this.transport = transport;
@@ -73,6 +74,11 @@ public final class LinkRouter {
                 }
             }
         };
+    }
+
+    /** Returns the throttle that this node's gateways feed and its replicas obey. */
+    public BurstThrottle getBurstThrottle() {
+        return burstThrottle;
     }
 
     void registerReplica(int shard, ReplicaInbox inbox) {

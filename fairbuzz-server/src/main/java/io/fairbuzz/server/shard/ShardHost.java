@@ -49,8 +49,7 @@ public final class ShardHost implements AutoCloseable {
             MeterRegistry registry) {
         this.directory = directory;
         this.cluster = cluster;
-        this.services = new HostedReplica.Services(
-                replication, router, new ShardMetrics(registry), new FollowerThrottle(), acceptingPlayers);
+        this.services = new HostedReplica.Services(replication, router, new ShardMetrics(registry), acceptingPlayers);
         Gauge.builder(
                         "fairbuzz.shard.queue.depth",
                         () -> replicas.values().stream()
