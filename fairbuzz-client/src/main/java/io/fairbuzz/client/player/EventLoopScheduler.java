@@ -1,7 +1,7 @@
 package io.fairbuzz.client.player;
 
+import io.fairbuzz.client.player.TimerQueue.Timer;
 import io.netty.channel.EventLoop;
-import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -15,19 +15,9 @@ public final class EventLoopScheduler implements Scheduler {
 
     private static final long NEVER = Long.MAX_VALUE;
 
-    private record Timer(long dueMicros, long sequence, Runnable task) implements Comparable<Timer> {
-        @Override
-        public int compareTo(Timer other) {
-            return dueMicros != other.dueMicros
-                    ? Long.compare(dueMicros, other.dueMicros)
-                    : Long.compare(sequence, other.sequence);
-        }
-    }
-
     private final EventLoop eventLoop;
     private final LongSupplier clockMicros;
-    private final PriorityQueue<Timer> timers = new PriorityQueue<>();
-    private long nextSequence;
+    private final TimerQueue timers = new TimerQueue();
     private long wakeUpMicros = NEVER;
     private long runningDueMicros = NEVER;
 
@@ -49,14 +39,14 @@ public final class EventLoopScheduler implements Scheduler {
 
     @Override
     public void scheduleAt(long dueMicros, Runnable task) {
-        timers.add(new Timer(dueMicros, nextSequence++, task));
+        timers.addTimer(dueMicros, task);
         if (runningDueMicros == NEVER) {
             scheduleWakeUp();
         }
     }
 
     private void scheduleWakeUp() {
-        Timer first = timers.peek();
+        Timer first = timers.peekFirst();
         if (first == null || first.dueMicros() > wakeUpMicros - WAKE_UP_INTERVAL_MICROS) {
             return;
         }
@@ -71,8 +61,7 @@ public final class EventLoopScheduler implements Scheduler {
         }
         long nowMicros = getTimeMicros();
         try {
-            for (Timer timer = timers.peek(); timer != null && timer.dueMicros() <= nowMicros; timer = timers.peek()) {
-                timers.remove();
+            for (Timer timer = timers.pollDueTimer(nowMicros); timer != null; timer = timers.pollDueTimer(nowMicros)) {
                 runningDueMicros = timer.dueMicros();
                 timer.task().run();
             }

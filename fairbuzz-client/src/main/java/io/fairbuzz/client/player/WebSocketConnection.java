@@ -49,10 +49,18 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
         }
     }
 
+    /** Holds {@code message} until the next {@link #sendMessage}, so that both share one system call. */
+    public void bufferMessage(ClientMessage message) {
+        if (context != null && isOpen()) {
+            context.write(new TextWebSocketFrame(connector.encodeMessage(message)), context.voidPromise());
+        }
+    }
+
     @Override
     public void sendMessage(ClientMessage message) {
         if (context != null && isOpen()) {
-            context.writeAndFlush(new TextWebSocketFrame(connector.encodeMessage(message)), context.voidPromise());
+            bufferMessage(message);
+            context.flush();
         }
     }
 

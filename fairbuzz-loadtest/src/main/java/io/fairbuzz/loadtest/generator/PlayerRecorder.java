@@ -135,10 +135,18 @@ final class PlayerRecorder implements LinkObserver {
         }
     }
 
-    /** A prompt costs the server one write and the generator a read and a write, so one of the two has to wait. */
+    /**
+     * A prompt costs the server one write and the generator a read and a write, so one of the two has to wait. On an
+     * overloaded loop pongs wait too, because a prompt that is read late gets its answer refused.
+     */
     @Override
-    public void runDisplayWrite(Runnable write) {
-        loop.getPollStrategy().deferWrite(write);
+    public boolean tryDeferWrite(ClientMessage message, Runnable write) {
+        boolean deferred = message instanceof ClientMessage.Displayed
+                || (message instanceof ClientMessage.Pong && loop.getLocalLagMicros() > 0);
+        if (deferred) {
+            loop.getPollStrategy().deferWrite(write);
+        }
+        return deferred;
     }
 
     @Override

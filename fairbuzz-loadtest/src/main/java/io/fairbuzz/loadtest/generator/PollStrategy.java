@@ -12,7 +12,7 @@ final class PollStrategy implements SelectStrategy {
 
     private static final int MAX_DEFERRED_WRITES_PER_POLL = 16;
 
-    /** At most one for each prompt read. */
+    /** At most one for each prompt or ping read. */
     private final Queue<Runnable> deferredWrites = new ArrayDeque<>();
 
     private final ReadLagMonitor monitor;

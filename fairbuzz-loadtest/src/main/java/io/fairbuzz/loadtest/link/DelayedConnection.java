@@ -13,7 +13,8 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     private final Scheduler scheduler;
     private final Listener session;
     private @Nullable Connection socket;
-    private @Nullable Runnable deferredWrite;
+    private @Nullable ClientMessage deferredMessage;
+    private long deferredDelayMicros;
     private long uplinkDueMicros = Long.MIN_VALUE;
     private long downlinkDueMicros = Long.MIN_VALUE;
     private long joinDelayMicros;
@@ -129,27 +130,31 @@ public final class DelayedConnection implements Connection, Connection.Listener 
             joinDelayMicros += delayMicros;
         }
         scheduler.scheduleAt(sentMicros + delayMicros, () -> {
-            flushDeferredWrite();
-            if (message instanceof ClientMessage.Displayed) {
-                deferredWrite = () -> writeMessage(message, delayMicros);
-                link.observer().runDisplayWrite(this::flushDeferredWrite);
+            if (deferredMessage == null && link.observer().tryDeferWrite(message, () -> writeDeferredMessage(false))) {
+                deferredMessage = message;
+                deferredDelayMicros = delayMicros;
             } else {
-                writeMessage(message, delayMicros);
+                writeDeferredMessage(true);
+                writeMessage(message, delayMicros, false);
             }
         });
     }
 
-    private void flushDeferredWrite() {
-        if (deferredWrite != null) {
-            deferredWrite.run();
-            deferredWrite = null;
+    private void writeDeferredMessage(boolean hasSuccessor) {
+        if (deferredMessage != null) {
+            writeMessage(deferredMessage, deferredDelayMicros, hasSuccessor);
+            deferredMessage = null;
         }
     }
 
-    private void writeMessage(ClientMessage message, long delayMicros) {
+    private void writeMessage(ClientMessage message, long delayMicros, boolean hasSuccessor) {
         if (socket != null && socketOpen && !silent) {
             link.observer().onWrite(message, delayMicros);
-            socket.sendMessage(message);
+            if (hasSuccessor && socket instanceof WebSocketConnection webSocket) {
+                webSocket.bufferMessage(message);
+            } else {
+                socket.sendMessage(message);
+            }
         }
     }
 

@@ -11,9 +11,12 @@ public interface LinkObserver {
     /** {@code message} is about to be written, {@code delayMicros} after the session sent it. */
     default void onWrite(ClientMessage message, long delayMicros) {}
 
-    /** Runs the write of a {@code displayed} frame that is due, now or later. The next frame forces it out first. */
-    default void runDisplayWrite(Runnable write) {
-        write.run();
+    /**
+     * Returns whether {@code message}, which is due, may wait. If so, the observer runs {@code write} after this call. The
+     * connection's next message ends the wait.
+     */
+    default boolean tryDeferWrite(ClientMessage message, Runnable write) {
+        return false;
     }
 
     /** An open socket is about to be closed by the session. */
