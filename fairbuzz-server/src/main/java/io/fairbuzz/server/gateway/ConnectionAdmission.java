@@ -27,13 +27,13 @@ final class ConnectionAdmission {
     }
 
     /** Returns whether a newly accepted {@code channel} is within the limit, and if so counts it until it closes. */
-    boolean tryAdmitConnection(Channel channel) {
-        return tryAdmit(channel, connectionCount, maxConnectionCount);
+    boolean tryAdmitConnection(Channel channel, GatewayEventLoop acceptingLoop) {
+        return tryAdmit(channel, acceptingLoop, connectionCount, maxConnectionCount);
     }
 
     /** Returns whether {@code channel} may become a player's connection, and if so counts it until it closes. */
     boolean tryAdmitPlayer(Channel channel) {
-        return tryAdmit(channel, playerCount, maxPlayerCount);
+        return tryAdmit(channel, (GatewayEventLoop) channel.eventLoop(), playerCount, maxPlayerCount);
     }
 
     int getPlayerCount() {
@@ -46,11 +46,11 @@ final class ConnectionAdmission {
                 .increment();
     }
 
-    private boolean tryAdmit(Channel channel, AtomicInteger count, int limit) {
+    private boolean tryAdmit(Channel channel, GatewayEventLoop loop, AtomicInteger count, int limit) {
         if (count.incrementAndGet() > limit) {
             count.decrementAndGet();
             meterRegistry.counter("fairbuzz.gateway.rejected.connections").increment();
-            ((GatewayEventLoop) channel.eventLoop()).recordRefusedConnection();
+            loop.recordRefusedConnection();
             return false;
         }
         channel.closeFuture().addListener(_ -> count.decrementAndGet());

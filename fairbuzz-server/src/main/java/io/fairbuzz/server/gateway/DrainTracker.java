@@ -11,10 +11,17 @@ import io.netty.util.IntSupplier;
  * make {@link #getDrainedUntilMicros()} older than necessary, but never too recent.
  */
 final class DrainTracker implements SelectStrategy {
+    // An iteration is slow if it takes this long and this many sockets are ready after it.
+    private static final long SLOW_ITERATION_MICROS = 50_000;
+    private static final int SLOW_ITERATION_EVENT_COUNT = 32;
+
+    private final Backlog slowIterations = new Backlog();
     private final int maxEventCount;
     private long drainedUntilMicros = GatewayEventLoop.getNowMicros();
     private long completePollStartMicros = drainedUntilMicros;
+    private long previousPollStartMicros = drainedUntilMicros;
     private boolean blockingAllowed;
+    private volatile boolean saturated;
 
     /** {@code maxEventCount} is the smallest result of a poll that may have omitted a ready socket. */
     DrainTracker(int maxEventCount) {
@@ -25,10 +32,21 @@ final class DrainTracker implements SelectStrategy {
     public int calculateStrategy(IntSupplier nonBlockingPoll, boolean hasTasks) throws Exception {
         long pollStartMicros = GatewayEventLoop.getNowMicros();
         int eventCount = nonBlockingPoll.get();
+        slowIterations.recordTurn(
+                eventCount >= SLOW_ITERATION_EVENT_COUNT
+                        && pollStartMicros - previousPollStartMicros >= SLOW_ITERATION_MICROS,
+                pollStartMicros);
+        saturated = slowIterations.isOverloaded(pollStartMicros);
+        previousPollStartMicros = pollStartMicros;
         if (eventCount < maxEventCount) {
             completePollStartMicros = pollStartMicros;
         }
         return eventCount == 0 && blockingAllowed && !hasTasks ? SELECT : eventCount;
+    }
+
+    /** Returns whether the loop has been behind its input for a while, which one pause does not cause. Any thread. */
+    boolean isSaturated() {
+        return saturated;
     }
 
     void setBlockingAllowed(boolean blockingAllowed) {

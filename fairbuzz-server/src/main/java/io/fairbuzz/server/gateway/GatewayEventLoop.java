@@ -103,8 +103,14 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
         refusingUntilMicros = getNowMicros() + OVERLOAD_MICROS;
     }
 
+    /** Any thread. */
+    boolean isSaturated() {
+        return drainTracker.isSaturated();
+    }
+
     boolean isOverloaded(long nowMicros) {
         return nowMicros < refusingUntilMicros
+                || isSaturated()
                 || (!pendingJoins.isEmpty() && nowMicros - joinBacklogSinceMicros > OVERLOAD_MICROS);
     }
 

@@ -55,7 +55,7 @@ final class SocketServer implements AutoCloseable {
                 .group(eventLoops)
                 .channel(useEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(new AcceptQueueMonitor())
+                .handler(new AcceptQueueMonitor(admission))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_ALLOCATOR)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
@@ -89,10 +89,6 @@ final class SocketServer implements AutoCloseable {
     }
 
     private void initializeConnection(Channel channel, ClientPortOptions options, Duration handshakeTimeout) {
-        if (!admission.tryAdmitConnection(channel)) {
-            channel.close();
-            return;
-        }
         if (options.tlsContext() != null) {
             SslHandler tlsHandler = options.tlsContext().get().newHandler(channel.alloc());
             tlsHandler.setHandshakeTimeoutMillis(0); // UpgradeHandler's timeout covers it, and tolerates pauses.
