@@ -4,6 +4,7 @@ import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One WebSocket. Use it only on the event loop of its {@link WebSocketConnector}. */
 public final class WebSocketConnection extends ChannelInboundHandlerAdapter implements Connection {
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
+    private static final long MAX_KERNEL_TICK_MILLIS = 10;
 
     private final WebSocketConnector connector;
     private final Listener listener;
@@ -47,6 +49,14 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
         if (context != null) {
             context.channel().config().setAutoRead(false);
         }
+    }
+
+    /** Returns a lower bound on the time since the kernel last received data on this socket; 0 without epoll. */
+    public long measureInputAgeMicros() {
+        if (context == null || !(context.channel() instanceof EpollSocketChannel channel) || !channel.isOpen()) {
+            return 0;
+        }
+        return Math.max(0, channel.tcpInfo().lastDataRecv() - MAX_KERNEL_TICK_MILLIS) * 1000;
     }
 
     /** Holds {@code message} until the next {@link #sendMessage}, so that both share one system call. */

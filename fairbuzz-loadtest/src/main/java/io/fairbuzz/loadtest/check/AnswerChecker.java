@@ -187,7 +187,10 @@ final class AnswerChecker {
         /** The server cannot tell the generator's lag from link delay, so it excuses the refusals that delay causes. */
         boolean isEligible() {
             boolean refusedForDelay = "late".equals(record.reply) || "excessive_delay".equals(record.reply);
-            return isEligibleWithLag(refusedForDelay ? record.promptReadLagUs + record.writeLagUs : 0);
+            return isEligibleWithLag(
+                    refusedForDelay
+                            ? Math.max(0, record.promptReadLagUs - record.promptBackdateUs) + record.writeLagUs
+                            : 0);
         }
 
         private boolean isEligibleWithLag(long lagMicros) {

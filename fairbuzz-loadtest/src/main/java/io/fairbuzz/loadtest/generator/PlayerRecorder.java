@@ -15,6 +15,7 @@ import java.util.function.IntConsumer;
 /** Records the frames of one player at the socket, before the injected downlink delay and after the uplink delay. */
 final class PlayerRecorder implements LinkObserver {
     private static final long INFLATE_RTT_MICROS = 700_000;
+    private static final long READ_BACKLOG_MICROS = 250_000;
 
     private final PlayerRecord player;
     private final PlayerLoop loop;
@@ -74,6 +75,11 @@ final class PlayerRecorder implements LinkObserver {
     }
 
     @Override
+    public boolean hasReadBacklog() {
+        return loop.getReadLagMonitor().computeReadLagMicros(RunClock.getTimeMicros()) > READ_BACKLOG_MICROS;
+    }
+
+    @Override
     public void onRead(DelayedConnection connection, ServerMessage message, long delayMicros) {
         long readAt = RunClock.getTimeMicros();
         long readLagMicros = loop.getReadLagMonitor().computeReadLagMicros(readAt);
@@ -86,6 +92,7 @@ final class PlayerRecorder implements LinkObserver {
                 if (record.promptReadAt == 0) {
                     record.promptReadAt = readAt;
                     record.promptReadLagUs = readLagMicros;
+                    record.promptBackdateUs = connection.getBackdateMicros();
                     recordLoopStall(record, readAt);
                     record.promptDelayUs = delayMicros;
                 }

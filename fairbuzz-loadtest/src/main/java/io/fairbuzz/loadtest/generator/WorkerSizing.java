@@ -49,6 +49,9 @@ public final class WorkerSizing {
                 "-XX:+ExplicitGCInvokesConcurrent",
                 "-XX:MaxTenuringThreshold=0",
                 "-XX:+UseCompactObjectHeaders",
+                // Compiles untaken branches too, so that the first overload does not discard compiled code.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
                 // UseTransparentHugePages exists only on Linux.
                 "-XX:+IgnoreUnrecognizedVMOptions",
                 "-XX:+UseTransparentHugePages",

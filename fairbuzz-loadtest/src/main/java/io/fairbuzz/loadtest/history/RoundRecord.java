@@ -40,6 +40,9 @@ public final class RoundRecord {
     /** An upper bound on how long the prompt waited in the generator's socket. */
     public long promptReadLagUs;
 
+    /** The part of the prompt's wait in the socket that counted toward its injected delay, and so toward {@link #writeLagUs}. */
+    public long promptBackdateUs;
+
     /** An upper bound on how long the ruling waited in the generator's socket. */
     public long rulingReadLagUs;
 

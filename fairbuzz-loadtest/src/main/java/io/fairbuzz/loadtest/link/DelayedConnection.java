@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection whose frames are delayed in FIFO order in each direction. Opening it costs two round trips. */
 public final class DelayedConnection implements Connection, Connection.Listener {
+    /** The kernel's tick count lags while the virtual CPU that keeps it is descheduled. */
+    private static final long BACKDATE_MARGIN_MICROS = 50_000;
+
     private final DelayedConnector link;
     private final Scheduler scheduler;
     private final Listener session;
@@ -18,6 +21,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     private long uplinkDueMicros = Long.MIN_VALUE;
     private long downlinkDueMicros = Long.MIN_VALUE;
     private long joinDelayMicros;
+    private long backdateMicros;
     private boolean socketOpen;
     private boolean closed;
     private boolean silent;
@@ -31,6 +35,11 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     /** Returns the delay injected so far into the connection setup, the join and the welcome. */
     public long getJoinDelayMicros() {
         return joinDelayMicros;
+    }
+
+    /** Returns how long before its read the injected delay of the latest frame began. */
+    public long getBackdateMicros() {
+        return backdateMicros;
     }
 
     /** Returns whether the connection has ended, or ends once its frames in flight are delivered. */
@@ -99,12 +108,18 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         if (silent || closed) {
             return;
         }
-        long readMicros = scheduler.getTimeMicros();
-        long dueMicros = advanceDownlink(readMicros);
+        // A ping is backdated too, because a prompt cannot overtake it.
+        boolean backdated = (message instanceof ServerMessage.Prompt || message instanceof ServerMessage.Ping)
+                && link.observer().hasReadBacklog();
+        backdateMicros = backdated && socket instanceof WebSocketConnection webSocket
+                ? Math.max(0, webSocket.measureInputAgeMicros() - BACKDATE_MARGIN_MICROS)
+                : 0;
+        long arrivalMicros = scheduler.getTimeMicros() - backdateMicros;
+        long dueMicros = advanceDownlink(arrivalMicros);
         if (message instanceof ServerMessage.Welcome) {
-            joinDelayMicros += dueMicros - readMicros;
+            joinDelayMicros += dueMicros - arrivalMicros;
         }
-        link.observer().onRead(this, message, dueMicros - readMicros);
+        link.observer().onRead(this, message, dueMicros - arrivalMicros);
         scheduler.scheduleAt(dueMicros, () -> {
             if (!silent) {
                 session.onMessage(message);

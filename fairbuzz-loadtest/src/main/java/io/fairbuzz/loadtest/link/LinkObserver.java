@@ -5,7 +5,12 @@ import io.fairbuzz.protocol.player.ServerMessage;
 
 /** Sees frames at the socket end of a link. Each {@code delayMicros} includes the wait behind earlier frames. */
 public interface LinkObserver {
-    /** {@code message} was read, and reaches the session in {@code delayMicros}. */
+    /** Returns whether frames are read so late that their wait in the socket should count toward the injected delay. */
+    default boolean hasReadBacklog() {
+        return false;
+    }
+
+    /** {@code message} was read, and reaches the session {@code delayMicros} after its arrival. */
     default void onRead(DelayedConnection connection, ServerMessage message, long delayMicros) {}
 
     /** {@code message} is about to be written, {@code delayMicros} after the session sent it. */
