@@ -1,5 +1,5 @@
 import { spawn } from 'node:child_process';
-import { closeSync, existsSync, openSync, readFileSync } from 'node:fs';
+import { closeSync, existsSync, openSync, readdirSync, readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { readClock, waitUntil } from './time.js';
 
@@ -13,6 +13,16 @@ const NODE_TIMEOUT_MS = 90_000;
 export function isRunning(pid) {
   try {
     return !/State:\tZ.*Threads:\t1\n/s.test(readFileSync(`/proc/${pid}/status`, 'utf8'));
+  } catch {
+    return false;
+  }
+}
+
+/** Returns false also if a thread ends during the call. @param {number} pid */
+function isPaused(pid) {
+  try {
+    const readStatus = (/** @type {string} */ threadId) => readFileSync(`/proc/${pid}/task/${threadId}/status`, 'utf8');
+    return readdirSync(`/proc/${pid}/task`).every((threadId) => readStatus(threadId).includes('State:\tT'));
   } catch {
     return false;
   }
@@ -76,6 +86,21 @@ export class Cluster {
     if (isRunning(node.pid)) process.kill(node.pid, signal);
     await waitUntil(() => !isRunning(node.pid), `the exit of ${node.node_id}`, NODE_TIMEOUT_MS);
     this.recorder.recordEvent({ kind: 'outage', startAt, at: readClock(), nodeId: node.node_id, cause: 'kill' });
+  }
+
+  /** @param {ClusterNode[]} nodes @param {() => Promise<unknown>} runWhilePaused */
+  async pauseNodes(nodes, runWhilePaused) {
+    const startAt = readClock();
+    nodes.forEach(({ pid }) => process.kill(pid, 'SIGSTOP'));
+    try {
+      await waitUntil(() => nodes.every(({ pid }) => isPaused(pid)), 'the effect of SIGSTOP', NODE_TIMEOUT_MS, 1);
+      await runWhilePaused();
+    } finally {
+      for (const { pid, node_id } of nodes) {
+        process.kill(pid, 'SIGCONT');
+        this.recorder.recordEvent({ kind: 'outage', startAt, at: readClock(), nodeId: node_id, cause: 'pause' });
+      }
+    }
   }
 
   /** @param {ClusterNode} node */

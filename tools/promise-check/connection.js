@@ -48,7 +48,9 @@ export class Connection {
     this.socket.on('error', () => this.socket.terminate());
     this.socket.on('message', (data) => {
       const frame = JSON.parse(data.toString());
-      this.recorder.recordEvent({ kind: 'received', at: readClock(), connectionId: this.id, frame });
+      const at = readClock();
+      const lagMs = Math.ceil(at - this.recorder.drainedAt);
+      this.recorder.recordEvent({ kind: 'received', at, connectionId: this.id, frame, lagMs });
       this.#deliverToPlayer(() => this.#handleFrame(frame));
     });
     this.socket.on('close', (code) => {
@@ -61,8 +63,9 @@ export class Connection {
   sendFrame(frame) {
     const writeFrame = () => {
       if (this.socket.readyState !== WebSocket.OPEN) return;
-      this.recorder.recordEvent({ kind: 'sent', at: readClock(), connectionId: this.id, frame });
+      const at = readClock();
       this.socket.send(JSON.stringify(frame));
+      this.recorder.recordEvent({ kind: 'sent', at, connectionId: this.id, frame, lagMs: Math.ceil(readClock() - at) });
     };
     this.#uplink.addCallback(this.player.link.uplinkMs, () =>
       this.network.sendOverLink(PLAYERS, this.nodeId, writeFrame),

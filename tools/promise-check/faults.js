@@ -10,24 +10,12 @@ import { readClock, sleep } from './time.js';
  * @typedef {FaultEnvironment & {target: ClusterNode, others: ClusterNode[], durationMs: number}} Fault
  */
 
-/** @param {Fault} fault @param {'pause' | 'client_partition'} cause @param {number} startAt */
-function recordOutage({ cluster, target }, cause, startAt) {
-  cluster.recorder.recordEvent({ kind: 'outage', startAt, at: readClock(), nodeId: target.node_id, cause });
-}
-
-/** @param {Fault} fault @param {() => Promise<unknown>} runWhilePaused */
-async function pauseNode(fault, runWhilePaused) {
-  const startAt = readClock();
-  process.kill(fault.target.pid, 'SIGSTOP');
-  await runWhilePaused();
-  process.kill(fault.target.pid, 'SIGCONT');
-  recordOutage(fault, 'pause', startAt);
-}
-
 /** Takes a crash-consistent copy of the target's disk. @param {Fault} fault */
-function copyDisk(fault) {
-  const { data_dir } = fault.target;
-  return pauseNode(fault, () => sleep(100).then(() => cp(data_dir, `${data_dir}.old`, { recursive: true })));
+function copyDisk({ cluster, target }) {
+  const { data_dir } = target;
+  return cluster.pauseNodes([target], () =>
+    sleep(100).then(() => cp(data_dir, `${data_dir}.old`, { recursive: true })),
+  );
 }
 
 /** @param {ClusterNode} node @param {'old' | 'empty'} replacement */
@@ -80,17 +68,14 @@ export const FAULT_ACTIONS = {
     await sleep(durationMs / 2);
     cluster.startNode(target);
   },
-  pause: (fault) => pauseNode(fault, () => sleep(fault.durationMs)),
-  async short_pauses(fault) {
+  pause: ({ cluster, target, durationMs }) => cluster.pauseNodes([target], () => sleep(durationMs)),
+  async short_pauses({ cluster, random, target }) {
     for (let index = 0; index < 6; index++) {
-      await pauseNode(fault, () => sleep(200));
-      await sleep(fault.random.drawInteger(50, 600));
+      await cluster.pauseNodes([target], () => sleep(200));
+      await sleep(random.drawInteger(50, 600));
     }
   },
-  async pause_all(fault) {
-    const { nodes } = fault.cluster.manifest;
-    await Promise.all(nodes.map((target) => pauseNode({ ...fault, target }, () => sleep(fault.durationMs))));
-  },
+  pause_all: ({ cluster, durationMs }) => cluster.pauseNodes(cluster.manifest.nodes, () => sleep(durationMs)),
   async peer_partition(fault) {
     isolateNode(fault, fault.target);
     await sleep(fault.durationMs);
@@ -114,11 +99,11 @@ export const FAULT_ACTIONS = {
     network.blockBothWays(target.node_id, others[0].node_id);
     await sleep(durationMs);
   },
-  async client_partition(fault) {
+  async client_partition({ cluster, network, target: { node_id: nodeId }, durationMs }) {
     const startAt = readClock();
-    fault.network.blockBothWays(fault.target.node_id, PLAYERS);
-    await sleep(fault.durationMs);
-    recordOutage(fault, 'client_partition', startAt);
+    network.blockBothWays(nodeId, PLAYERS);
+    await sleep(durationMs);
+    cluster.recorder.recordEvent({ kind: 'outage', startAt, at: readClock(), nodeId, cause: 'client_partition' });
   },
   async full_partition(fault) {
     isolateNode(fault, fault.target);

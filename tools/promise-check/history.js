@@ -8,7 +8,8 @@ import { readClock } from './time.js';
  * @typedef {any} Json A parsed message, whose shape is under test.
  * @typedef {{roomId: string, playerId: string, sessionId: string, nodeId: string}} ConnectionOwner
  * @typedef {ConnectionOwner & {kind: 'connect', at: number, connectionId: number}} ConnectEvent
- * @typedef {{kind: 'sent' | 'received', at: number, connectionId: number, frame: Json}} FrameEvent
+ * @typedef {{kind: 'sent' | 'received', at: number, connectionId: number, frame: Json, lagMs?: number}} FrameEvent
+ *   The frame reached the socket at most `lagMs` before `at` if received, or after `at` if sent.
  * @typedef {{kind: 'close', at: number, connectionId: number, code: number, byClient: boolean}} CloseEvent
  * @typedef {{kind: 'http', startAt: number, at: number, nodeId: string, method: string, path: string, request?: Json,
  *   status: number, body?: Json, bodyHash?: string, retryAfter?: string, contentType?: string}} HttpEvent
@@ -24,14 +25,16 @@ import { readClock } from './time.js';
  * @typedef {{kind: 'audit', at: number}} AuditEvent Play has ended; later events read a restarted cluster.
  * @typedef {ConnectEvent | FrameEvent | CloseEvent | HttpEvent | PlanEvent | FaultEvent | OutageEvent | StallEvent
  *   | FailureEvent | AuditEvent} HistoryEvent
- * @typedef {{recordEvent(event: HistoryEvent): void}} Recorder
+ * @typedef {{recordEvent(event: HistoryEvent): void, drainedAt: number}} Recorder
  */
 
-const STALL_SAMPLE_MS = 10;
+const STALL_SAMPLE_MS = 2;
 const MIN_STALL_MS = 30;
 
 /** Appends events to a JSON Lines file, along with the stalls of this process. */
 export class HistoryWriter {
+  /** A whole poll of the sockets has run since this time, so a frame that is read now arrived later. */
+  drainedAt = readClock();
   #stream;
   #stallTimer;
 
@@ -42,6 +45,7 @@ export class HistoryWriter {
     this.#stallTimer = setInterval(() => {
       const at = readClock();
       if (at - startAt > MIN_STALL_MS) this.recordEvent({ kind: 'stall', startAt, at });
+      this.drainedAt = startAt;
       startAt = at;
     }, STALL_SAMPLE_MS);
   }

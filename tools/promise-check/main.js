@@ -21,13 +21,14 @@ import { Workload } from './workload.js';
 const PRINTED_VIOLATION_COUNT = 8;
 
 /** @param {Cluster} cluster @param {Options} options */
-async function playUnderFaults(cluster, { seed, playerCount, faultCount, actions }) {
+async function playUnderFaults(cluster, options) {
+  const { seed, faultCount, actions } = options;
   const { recorder } = cluster;
   const network = new Network();
   await cluster.routePeersThrough(network);
   await cluster.restartAllNodes();
   const host = new Host(cluster.manifest, recorder);
-  const workload = new Workload({ host, network, recorder }, new Random(`${seed}/workload`), playerCount);
+  const workload = new Workload({ host, network, recorder }, new Random(`${seed}/workload`), options);
   await workload.start();
   await sleep(5000);
 

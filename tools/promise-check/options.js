@@ -5,15 +5,20 @@ import { FAULT_ACTIONS } from './faults.js';
 const ACTION_NAMES = Object.keys(FAULT_ACTIONS);
 
 export const USAGE = `Usage: tools/promise-check/run [OPTION]...
-  --seed N         selects the workload and the faults (default 1)
-  --nodes N        node count (default 3)
-  --players N      initial player count (default 600)
-  --faults N       fault count (default: one of each action)
-  --actions LIST   comma-separated subset of: ${ACTION_NAMES.join(', ')}
-  --only PHASE     probes or faults (default: both)
-  --base-port P    first of 4 loopback ports for each node (default 30000)
-  --output DIR     new directory for the history and logs (default: temporary, kept after a failure)
-  --history FILE   checks a recorded history.jsonl and starts nothing
+  --seed N             selects the workload and the faults (default 1)
+  --nodes N            node count (default 3)
+  --players N          initial player count (default 600)
+  --room-sizes LIST    sizes of successive rooms, repeated (default: 1 to 330)
+  --windows LIST       answer windows in ms to draw from (default: 300 to 45000)
+  --max-reaction N     longest planned reaction in ms (default 5000)
+  --buzzer-percent N   share of questions with close_after (default 40)
+  --join-percent N     players who join before each fault, as a share of --players (default 3)
+  --faults N           fault count (default: one of each action)
+  --actions LIST       comma-separated subset of: ${ACTION_NAMES.join(', ')}
+  --only PHASE         probes or faults (default: both)
+  --base-port P        first of 4 loopback ports for each node (default 30000)
+  --output DIR         new directory for the history and logs (default: temporary, kept after a failure)
+  --history FILE       checks a recorded history.jsonl and starts nothing
 FAIRBUZZ_BIN overrides bin/fairbuzz.`;
 
 /** @param {string} name @param {string} text @param {number} min @param {number} max */
@@ -22,6 +27,11 @@ function parseInteger(name, text, min, max) {
     throw new Error(`--${name} must be an integer from ${min} to ${max}, but is "${text}"`);
   }
   return Number(text);
+}
+
+/** @param {string} name @param {string} text @param {number} min @param {number} max */
+function parseIntegers(name, text, min, max) {
+  return text.split(',').map((item) => parseInteger(name, item, min, max));
 }
 
 /** @param {string} name @param {string} value @param {string[]} allowedValues */
@@ -39,6 +49,11 @@ export function parseOptions(args) {
       seed: text,
       nodes: text,
       players: text,
+      'room-sizes': text,
+      windows: text,
+      'max-reaction': text,
+      'buzzer-percent': text,
+      'join-percent': text,
       faults: text,
       actions: text,
       only: text,
@@ -53,6 +68,11 @@ export function parseOptions(args) {
     seed: parseInteger('seed', values.seed ?? '1', 0, Number.MAX_SAFE_INTEGER),
     nodeCount: parseInteger('nodes', values.nodes ?? '3', 3, 12),
     playerCount: parseInteger('players', values.players ?? '600', 1, 10_000),
+    roomSizes: parseIntegers('room-sizes', values['room-sizes'] ?? '2,3,1,5,9,2,17,4,41,3,150,7,3,5,2,330', 1, 1000),
+    windowsMs: parseIntegers('windows', values.windows ?? '300,800,1500,1500,4000,45000', 200, 120_000),
+    maxReactionMs: parseInteger('max-reaction', values['max-reaction'] ?? '5000', 200, 60_000),
+    buzzerPercent: parseInteger('buzzer-percent', values['buzzer-percent'] ?? '40', 0, 100),
+    joinPercent: parseInteger('join-percent', values['join-percent'] ?? '3', 0, 100),
     faultCount: parseInteger('faults', values.faults ?? `${actions.length}`, 1, 200),
     basePort: parseInteger('base-port', values['base-port'] ?? '30000', 1024, 65_000),
     actions,

@@ -24,8 +24,9 @@ export class Room {
   question = 0;
   id = '';
 
-  /** @param {import('./player.js').Environment} environment @param {Random} random */
-  constructor(environment, random) {
+  /** @param {import('./player.js').Environment} environment @param {Random} random @param {import('./main.js').Options} options */
+  constructor(environment, random, options) {
+    this.options = options;
     this.environment = environment;
     this.host = environment.host;
     this.random = random;
@@ -71,10 +72,10 @@ export class Room {
   #drawQuestion(random) {
     return {
       prompt: { text: `${this.id} ${this.question}` },
-      answer_window_ms: random.drawItem([300, 800, 1500, 1500, 4000, 45_000]),
+      answer_window_ms: random.drawItem(this.options.windowsMs),
       min_reaction_ms: random.drawItem([0, 100, 150]),
       correct_choices: random.drawBoolean(40) ? [random.drawItem(CHOICES)] : undefined,
-      close_after: random.drawBoolean(40)
+      close_after: random.drawBoolean(this.options.buzzerPercent)
         ? { answer_count: random.drawInteger(1, 4), trailing_ms: random.drawItem([0, 50, 400]) }
         : undefined,
       excluded_players: random.drawBoolean(20) ? [random.drawItem(this.players).grant.player_id] : undefined,
@@ -85,7 +86,7 @@ export class Room {
   #assignPlans(random, windowMs) {
     const resolutionUs = random.drawItem([1, 1, 50_000]);
     const behaviors = Object.keys(BEHAVIORS).filter((name) => name !== 'late' || windowMs <= 1500);
-    const maxReactionUs = Math.min(windowMs * 1100, 5_000_000);
+    const maxReactionUs = Math.min(windowMs * 1100, this.options.maxReactionMs * 1000);
     this.players.forEach((player, index) => {
       const profile = PROFILES[index % PROFILES.length];
       const roundTripMs = random.drawInteger(2, profile === 'mobile' ? this.settings.min_allowance_ms - 300 : 20);

@@ -2,8 +2,6 @@ import { getQuestionPath } from './host.js';
 import { Room } from './room.js';
 import { readClock, sleep, waitUntil } from './time.js';
 
-const ROOM_SIZES = [2, 3, 1, 5, 9, 2, 17, 4, 41, 3, 150, 7, 3, 5, 2, 330];
-
 /** Rooms that play questions back to back, feed consumers, and readers that ask arbitrary nodes. */
 export class Workload {
   /** @type {Room[]} */
@@ -14,19 +12,20 @@ export class Workload {
 
   /**
    * @param {import('./player.js').Environment} environment @param {import('./random.js').Random} random
-   * @param {number} playerCount
+   * @param {import('./main.js').Options} options
    */
-  constructor(environment, random, playerCount) {
+  constructor(environment, random, options) {
     this.environment = environment;
     this.host = environment.host;
     this.random = random;
-    this.playerCount = playerCount;
+    this.options = options;
   }
 
   async start() {
-    for (let remainingCount = this.playerCount; remainingCount > 0;) {
-      const size = Math.min(remainingCount, ROOM_SIZES[this.rooms.length % ROOM_SIZES.length]);
-      const room = new Room(this.environment, this.random.deriveStream(this.rooms.length));
+    const { playerCount, roomSizes } = this.options;
+    for (let remainingCount = playerCount; remainingCount > 0;) {
+      const size = Math.min(remainingCount, roomSizes[this.rooms.length % roomSizes.length]);
+      const room = new Room(this.environment, this.random.deriveStream(this.rooms.length), this.options);
       await room.addPlayers(size);
       this.rooms.push(room);
       this.#startLoop(() => room.playQuestion());
@@ -40,9 +39,9 @@ export class Workload {
     this.#startLoop(() => this.#readRandomResource(readerRandom));
   }
 
-  /** Seats 3% more players at once in a running room. */
+  /** Seats more players at once in a running room. */
   startJoinSpike() {
-    const spikeSize = Math.min(1000, Math.floor(this.playerCount * 0.03));
+    const spikeSize = Math.min(1000, Math.floor((this.options.playerCount * this.options.joinPercent) / 100));
     if (spikeSize > 0) return this.random.drawItem(this.rooms).addPlayers(spikeSize);
   }
 

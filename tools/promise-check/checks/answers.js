@@ -1,5 +1,5 @@
 // P3 and P4: each answer has one explicit, justified outcome.
-import { getFrames, getStampedAnswers, getVerdicts, isExcluded } from './model.js';
+import { getFrames, getStampedAnswers, getVerdicts, isExcluded, overlapsInterval } from './model.js';
 
 /** @import {Json} from '../history.js' */
 /** @import {Check, Model, Turn} from './model.js' */
@@ -42,6 +42,16 @@ function isRefusalJustified(model, turn, reason, refusedAt) {
     default:
       return false;
   }
+}
+
+/** @param {Model} model @param {import('./model.js').Round} round */
+function mayHaveChangedPrimary(model, { requestedAt, rulingSeenAt, turns }) {
+  const evidences = [...turns.values()].flatMap(({ reads }) => reads.map(({ body }) => body?.evidence?.close));
+  // Leadership also moves without an injected fault, back to its preferred node, which only the evidence tells.
+  return (
+    model.faults.some((fault) => overlapsInterval(fault, requestedAt, rulingSeenAt)) ||
+    !evidences.some((evidence) => evidence?.failover === false)
+  );
 }
 
 /** @param {Turn} turn @param {Json} outcome */
@@ -115,6 +125,7 @@ export const ANSWER_CHECKS = [
             ({ connection, at }) => connection === answer?.connection && at < answer.at,
           ),
           noFalseStart: entry.reaction_us >= round.body.min_reaction_ms * 1000,
+          verifiedWithoutFault: !isUnverified || mayHaveChangedPrimary(model, round),
           possible: isUnverified || entry.reaction_us <= getMaxReactionUs(judgedAt - round.requestedAt),
         };
         expect(Object.values(conditions).every(Boolean), () => `${turn.name}: ${JSON.stringify(conditions)}`);

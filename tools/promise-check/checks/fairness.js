@@ -9,10 +9,8 @@ const TIMELY_BEHAVIORS = ['honest', 'duplicate', 'conflict', 'hedge', 'reconnect
 const RECONNECT_DELAY_MS = 3000;
 /** Timer granularity and stalls too short to be recorded. */
 const SCHEDULING_MARGIN_MS = 100;
-/** Far above the 20 ms of a fiber link, and below every long pause. */
-const MAX_FIBER_ESTIMATE_MS = 600;
-/** A slower reply, which a stall of the checker causes, is a real delay spike to the server. */
-const MAX_FIBER_REPLY_MS = 35;
+/** The kernel's delivery over loopback, which neither side measures. */
+const LOOPBACK_ROUND_TRIP_MS = 5;
 const IDLE_DETECTION_MS = 2500;
 /** With a ping every 2 s, more connections than this have 4 pings overdue within the shortest injected outage. */
 const MAX_IDLE_CONNECTION_COUNT = 15;
@@ -43,8 +41,9 @@ function expectPlannedAnswers(model, expect, faultClass) {
       if (plan.behavior === 'reconnect' && settings.max_link_delay_ms < RECONNECT_DELAY_MS) continue;
       if (changedSession(model, turn)) continue;
       const isRanked = turn.entry?.reaction_us === plan.reactionUs;
-      if (!isRanked && plan.downlinkMs + plan.uplinkMs + lagMs > settings.min_allowance_ms) excusedCount++;
-      else if (!isRanked && hadUndetectableOutage(model, turn)) undetectableCount++;
+      const slackMs = settings.min_allowance_ms - plan.downlinkMs - plan.uplinkMs - lagMs;
+      if (!isRanked && slackMs < 0) excusedCount++;
+      else if (!isRanked && slackMs < getUndetectableOutageMs(model, turn)) undetectableCount++;
       else expect(isRanked, () => describeLostAnswer(turn));
     }
   }
@@ -52,11 +51,11 @@ function expectPlannedAnswers(model, expect, faultClass) {
 }
 
 /**
- * docs/guarantees.md exempts a client partition of a node with one connection, and a brief one of a nearly idle node.
+ * docs/guarantees.md counts as link delay a client partition of a node with one connection, and a brief one of a nearly idle node.
  * @param {Model} model @param {Turn} turn
  */
-function hadUndetectableOutage(model, { round, playerId }) {
-  return model.outages.some((outage) => {
+function getUndetectableOutageMs(model, { round, playerId }) {
+  const outages = model.outages.filter((outage) => {
     if (outage.cause !== 'client_partition' || !overlapsInterval(outage, round.requestedAt, round.rulingSeenAt))
       return false;
     const connections = [...model.connections.values()].filter(
@@ -71,6 +70,7 @@ function hadUndetectableOutage(model, { round, playerId }) {
     );
     return isAffected && connections.length <= maxCount;
   });
+  return outages.reduce((sum, { startAt, at }) => sum + at - Math.max(startAt, round.requestedAt), 0);
 }
 
 /** A reload may outlast its question, and the new session then starts the next one late. @param {Model} model @param {Turn} turn */
@@ -97,17 +97,23 @@ function wasWonByLaterArrival({ turns, ruling }) {
   );
 }
 
-/** @param {Model} model @param {ConnectionRecord} connection @param {number} endAt */
-function hadDelaySpike(model, { frames }, endAt) {
-  const probeTimes = new Map();
-  return frames.some(({ frame, at }) => {
+/** Returns a bound on the round trips that the client caused until `endAt`. @param {ConnectionRecord} connection @param {number} endAt */
+function getMaxRoundTripMs({ frames }, endAt) {
+  const arrivalTimes = new Map();
+  let maxRoundTripMs = 0;
+  for (const { frame, at, lagMs = 0 } of frames.filter((event) => event.at <= endAt)) {
     const probeKey = `${frame.id} ${frame.question}`;
-    if (['ping', 'prompt'].includes(frame.type)) probeTimes.set(probeKey, at);
-    if (!['pong', 'displayed'].includes(frame.type) || at > endAt) return false;
-    // A probe may have waited in the socket during a stall that ended shortly before the read.
-    const readAt = probeTimes.get(probeKey);
-    return at - readAt + model.getCheckerLagMs(readAt - MAX_FIBER_REPLY_MS, readAt) > MAX_FIBER_REPLY_MS;
-  });
+    if (['ping', 'prompt'].includes(frame.type)) arrivalTimes.set(probeKey, at - lagMs);
+    if (['pong', 'displayed'].includes(frame.type)) {
+      maxRoundTripMs = Math.max(maxRoundTripMs, at + lagMs - arrivalTimes.get(probeKey));
+    }
+  }
+  return maxRoundTripMs;
+}
+
+/** Returns the prediction of docs/fairness.md for a base of 0 and a peak that has not decayed. @param {number} peakMs */
+export function getMaxEstimateMs(peakMs) {
+  return 1.5 * peakMs + 48 * Math.max(0, peakMs - 30) + 50;
 }
 
 /** @type {Check[]} */
@@ -139,9 +145,8 @@ export const FAIRNESS_CHECKS = [
   },
   {
     name: 'P7 pauses_leave_estimates',
-    subject: `delay estimates of fiber players stayed below ${MAX_FIBER_ESTIMATE_MS} ms after a longer pause of their node`,
+    subject: "delay estimates after a pause of the player's node were explained by the client's own round trips",
     run(model, expect) {
-      let maxEstimateMs = 0;
       for (const turn of model.turns.filter(({ plan }) => plan?.profile === 'fiber')) {
         const estimateMs = turn.reads.map(({ body }) => body?.evidence?.predicted_delay_ms).find(Number.isFinite);
         const outages = getFrames(turn, 'answer').flatMap(({ connection, at }) =>
@@ -149,13 +154,15 @@ export const FAIRNESS_CHECKS = [
             (outage) => outage.nodeId === connection.nodeId && overlapsInterval(outage, connection.at, at),
           ),
         );
-        const wasPaused = outages.some(({ startAt, at }) => at - startAt > MAX_FIBER_ESTIMATE_MS);
-        if (estimateMs === undefined || !wasPaused || outages.some(({ cause }) => cause !== 'pause')) continue;
-        if (getFrames(turn, 'answer').some(({ connection, at }) => hadDelaySpike(model, connection, at))) continue;
-        maxEstimateMs = Math.max(maxEstimateMs, estimateMs);
-        expect(estimateMs <= MAX_FIBER_ESTIMATE_MS, () => `${turn.name}: predicted_delay_ms ${estimateMs}`);
+        if (estimateMs === undefined || !outages.some(({ cause }) => cause === 'pause')) continue;
+        const peakMs = Math.max(
+          ...getFrames(turn, 'answer').map(({ connection }) => getMaxRoundTripMs(connection, turn.round.rulingSeenAt)),
+        );
+        expect(
+          estimateMs <= getMaxEstimateMs(peakMs + LOOPBACK_ROUND_TRIP_MS),
+          () => `${turn.name}: predicted_delay_ms ${estimateMs} after round trips of at most ${peakMs} ms`,
+        );
       }
-      return `the largest was ${maxEstimateMs} ms`;
     },
   },
 ];

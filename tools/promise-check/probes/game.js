@@ -3,15 +3,31 @@ import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import WebSocket from 'ws';
 import { getQuestionPath } from '../host.js';
-import { waitUntil } from '../time.js';
+import { readClock, sleep, waitUntil } from '../time.js';
 
 /** @import {Json} from '../history.js' */
 /** @import {Host} from '../host.js' */
 /** @typedef {Record<string, (host: Host) => Promise<void>>} Probes Each key states what its probe asserts. */
+/** @typedef {Record<string, (cluster: import('../cluster.js').Cluster) => Promise<void>>} ClusterProbes These run in order. */
 
 const FRAME_TIMEOUT_MS = 15_000;
 /** Keeps a slow machine from ending a question before a probe does. */
 const LONG_ALLOWANCE = { min_allowance_ms: 30_000, max_link_delay_ms: 30_000 };
+export const SHORT_ALLOWANCE = { min_allowance_ms: 1500, max_link_delay_ms: 1500 };
+/** Stays below the limit of 20 frames a second. */
+const SERVICE_SAMPLE_INTERVAL_MS = 60;
+/** A sample that takes longer may contain a stall of the service. */
+const MAX_SERVICE_SAMPLE_MS = 160;
+const SERVICE_TIME_TIMEOUT_MS = 90_000;
+
+/** @type {Set<ManualClient>} */
+const openClients = new Set();
+
+/** Gives up every seat, so that the next probe has an idle cluster. */
+export async function closeAllClients() {
+  await Promise.allSettled([...openClients].map((client) => client.closeSocket(1000)));
+  openClients.clear();
+}
 
 /** A WebSocket that answers pings and does nothing else by itself. */
 export class ManualClient {
@@ -25,6 +41,7 @@ export class ManualClient {
   /** @param {string} url */
   constructor(url) {
     this.socket = new WebSocket(url);
+    openClients.add(this);
     this.socket.on('error', () => this.socket.terminate());
     this.socket.on('close', (code) => (this.closeCode = code));
     this.socket.on('message', (data) => {
@@ -138,6 +155,33 @@ export class Game {
       undefined,
       FRAME_TIMEOUT_MS,
     );
+  }
+
+  /** Returns the manifest indexes of the room's replicas, the primary's first. */
+  async getReplicaIndexes() {
+    const { primary, replicas } = await this.host.pollResource(this.roomPath, undefined, FRAME_TIMEOUT_MS);
+    const nodeIds = this.host.manifest.nodes.map(({ node_id }) => node_id);
+    return [...new Set([primary, ...replicas])].map((nodeId) => nodeIds.indexOf(nodeId));
+  }
+
+  /**
+   * Waits until the room has been responsive through every node for a total of `durationMs`, which the service therefore
+   * cannot credit to a player as lost time. A repeated answer is the sample, because its reply follows all pending commits.
+   * @param {Json} prompt @param {number} durationMs
+   */
+  async waitForServiceTime(prompt, durationMs) {
+    const observers = await this.joinPlayers(...this.host.manifest.nodes.map(({ node_id }) => `observer-${node_id}`));
+    let serviceTimeMs = 0;
+    const addSample = async () => {
+      const startAt = readClock();
+      await sleep(SERVICE_SAMPLE_INTERVAL_MS);
+      await Promise.all(observers.map((observer) => observer.requestReply(createAnswer(prompt, 5))));
+      const sampleMs = readClock() - startAt;
+      if (sampleMs <= MAX_SERVICE_SAMPLE_MS) serviceTimeMs += sampleMs;
+      return serviceTimeMs >= durationMs;
+    };
+    await waitUntil(addSample, `${durationMs} ms without a stall of the service`, SERVICE_TIME_TIMEOUT_MS, 0);
+    await Promise.all(observers.map((observer) => observer.closeSocket(1000)));
   }
 
   /** @param {number} expected */

@@ -1,7 +1,9 @@
 import { Host } from '../host.js';
 import { FRAME_PROBES } from './frames.js';
+import { closeAllClients } from './game.js';
 import { HOST_API_PROBES } from './host-api.js';
 import { LAUNCHER_PROBES } from './launcher.js';
+import { OUTAGE_PROBES } from './outages.js';
 import { SESSION_PROBES } from './sessions.js';
 
 /** @param {string} evidence @param {() => Promise<void>} probe @returns {Promise<import('../main.js').Result>} */
@@ -22,10 +24,17 @@ export function runProtocolProbes(host) {
   return Promise.all(probes.map(([evidence, probe]) => runProbe(evidence, () => probe(host))));
 }
 
-/** Leaves all nodes stopped. @param {import('../cluster.js').Cluster} cluster */
+/** @param {import('../cluster.js').Cluster} cluster */
 export async function runProbes(cluster) {
   const results = await runProtocolProbes(new Host(cluster.manifest));
-  for (const [evidence, probe] of Object.entries(LAUNCHER_PROBES))
-    results.push(await runProbe(evidence, () => probe(cluster)));
+  const runInOrder = async (/** @type {import('./game.js').ClusterProbes} */ probes) => {
+    for (const [evidence, probe] of Object.entries(probes)) {
+      await closeAllClients();
+      results.push(await runProbe(evidence, () => probe(cluster)));
+    }
+  };
+  await runInOrder(LAUNCHER_PROBES);
+  await cluster.restartAllNodes();
+  await runInOrder(OUTAGE_PROBES);
   return results;
 }

@@ -5,7 +5,7 @@ import { Host } from '../host.js';
 import { sleep } from '../time.js';
 import { createAnswer, startQuestion } from './game.js';
 
-/** These run in order, because they stop nodes. @type {Record<string, (cluster: import('../cluster.js').Cluster) => Promise<void>>} */
+/** These need the launcher's own node processes, and leave them stopped. @type {import('./game.js').ClusterProbes} */
 export const LAUNCHER_PROBES = {
   async 'the manifest has mode 0600 and names each JVM, whose health routes need no key'({
     manifest,

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { sleep, waitUntil } from '../time.js';
-import { createAnswer, Game, startQuestion } from './game.js';
+import { createAnswer, Game, SHORT_ALLOWANCE, startQuestion } from './game.js';
 
 /** @type {import('./game.js').Probes} */
 export const SESSION_PROBES = {
@@ -41,6 +41,7 @@ export const SESSION_PROBES = {
     assert.ok(elapsed_us >= 1_000_000, `elapsed_us is ${elapsed_us} after 1 s`);
     other.sendFrame({ type: 'pass', question: 1 });
     await sleep(1000);
+    await waitUntil(async () => (await game.readOutcome('b')).evidence.passed, 'the commit of the pass', 15_000);
     assert.equal(
       await (await game.joinPlayer('b', 0, 'second-session')).requestReply(createAnswer(prompt, 5)),
       'already_passed',
@@ -86,18 +87,38 @@ export const SESSION_PROBES = {
     assert.equal((await game.readRuling()).winner, 'b');
   },
 
-  async 'a reconnect or a reload does not reset the lower bound'(host) {
-    const game = await Game.create(host, { min_allowance_ms: 1500, max_link_delay_ms: 1500 });
-    await game.joinPlayers('a', 'b', 'c');
+  async 'a reconnect, a reload or a new seat does not reset the lower bound'(host) {
+    const game = await Game.create(host, SHORT_ALLOWANCE);
+    const [leaving] = await game.joinPlayers('leaving', 'a', 'b', 'c');
     await game.openQuestion();
-    await sleep(4000);
-    for (const client of [await game.joinPlayer('a', 1), await game.joinPlayer('b', 2, 'second-session')]) {
+    const prompt = await leaving.readFrame('prompt');
+    await game.waitForServiceTime(prompt, 4000);
+    for (const client of [await game.joinPlayer('a', 2), await game.joinPlayer('b', 0, 'second-session')]) {
       assert.equal(await client.requestReply(createAnswer(await client.readFrame('prompt'), 5)), 'excessive_delay');
     }
+    await leaving.closeSocket(1000);
+    await game.waitForPlayerCount(3);
+    assert.notEqual(await (await game.joinPlayer('leaving', 1)).requestReply(createAnswer(prompt, 5)), 'receipt');
+  },
+
+  async 'steady under-reporting is ranked as reported, and flagged unexplained_delay'(host) {
+    const game = await Game.create(host);
+    const client = await game.joinPlayer('a');
+    const flagLists = [];
+    while (game.question < 4) {
+      await game.openQuestion();
+      const prompt = await client.readFrame('prompt');
+      await game.waitForServiceTime(prompt, 1500);
+      assert.equal(await client.requestReply(createAnswer(prompt, 5)), 'receipt');
+      const [{ reaction_us, flags }] = (await game.readRuling()).ranking;
+      assert.equal(reaction_us, 5);
+      flagLists.push(flags);
+    }
+    assert.deepEqual([flagLists[0], flagLists.flat()[0]], [[], 'unexplained_delay']);
   },
 
   async 'a player who answers no ping is not awaited, but stays eligible'(host) {
-    const game = await Game.create(host, { min_allowance_ms: 1500, max_link_delay_ms: 1500 });
+    const game = await Game.create(host, SHORT_ALLOWANCE);
     const [silent, other] = await game.joinPlayers('a', 'b');
     silent.answersPings = false;
     await game.openQuestion();

@@ -50,6 +50,8 @@ const DEFECTS = {
   'P3 receipts_are_ranked': { 'a dropped answer': (events) => findRuling(events).ranking.pop() },
   'P3 only_valid_answers_are_ranked': {
     'an invented time': (events) => findRuling(events).ranking[0].reaction_us--,
+    'an unverified round trip without a failover': (events) =>
+      findRuling(events).ranking[0].flags.push('unverified_round_trip'),
     'an impossible time': (events) =>
       events.filter(({ method }) => method === 'PUT').forEach((put) => (put.startAt += 200)),
   },
@@ -79,7 +81,7 @@ const DEFECTS = {
   'P6 slow_links_lose_no_answer': { 'an early close': (events) => findRuling(events, 1).ranking.shift() },
   'P7 pauses_lose_no_answer': { 'an answer lost in a pause': (events) => findRuling(events, 2).ranking.shift() },
   'P7 pauses_leave_estimates': {
-    'a pause counted as link delay': (events) => (findRequest(events, '/fast').body.evidence.predicted_delay_ms = 680),
+    'a pause counted as link delay': (events) => (findRequest(events, '/fast').body.evidence.predicted_delay_ms = 80),
   },
   'H1 one_body_opens': { 'two accepted bodies': (events) => (findRequest(events, '/questions/1').status = 200) },
   'H2 feed_is_complete': { 'a gap': (events) => findRequest(events, 'limit=100').body.rulings.splice(1, 1) },
@@ -130,6 +132,21 @@ test('a long client partition excuses a lost answer only on a node with one conn
   assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), 'FAIL');
   events.findLast(({ kind }) => kind === 'connect').nodeId = 'n2';
   assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), 'PASS');
+});
+
+test('a brief client partition excuses a lost answer only if it exhausts the allowance', () => {
+  for (const [outageMs, expected] of Object.entries({ 400: 'FAIL', 600: 'PASS' })) {
+    const outage = {
+      kind: 'outage',
+      startAt: 3020,
+      at: 3020 + Number(outageMs),
+      nodeId: 'n1',
+      cause: 'client_partition',
+    };
+    const events = [...createHistory(), outage];
+    findRuling(events, 3).ranking.shift();
+    assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), expected);
+  }
 });
 
 for (const [checkName, defects] of Object.entries(DEFECTS)) {

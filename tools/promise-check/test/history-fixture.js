@@ -48,6 +48,7 @@ function createRound(question) {
     return [
       { kind: 'plan', at: openAt - 6, roomId: 'r', question, behavior: 'honest', downlinkMs: 0, ...plan },
       createFrame('received', 5, { type: 'prompt', stamp: 'stamp', prompt: 'text', answer_window_ms: 1000 }),
+      createFrame('sent', 5 + plan.uplinkMs, { type: 'displayed' }),
       createFrame('sent', 6, { ...answer, stamp: 'wrong' }),
       createFrame('received', 7, { type: 'refusal', reason: 'invalid_stamp', detail: 'text' }),
       createFrame('sent', answerMs, answer),
@@ -56,7 +57,7 @@ function createRound(question) {
       createFrame('received', answerMs + 5, { type: 'receipt', reaction_us }),
       createFrame('received', 900, { type: 'ruling', digest, winner, ranked_count, top, you }),
       createRequest(openAt + 920, `${QUESTION_PATH}/${question}/answers/${plan.playerId}`, 200, {
-        body: { ...you, evidence: { predicted_delay_ms: 70 } },
+        body: { ...you, evidence: { predicted_delay_ms: 70, close: { failover: false } } },
       }),
     ];
   });

@@ -1,0 +1,122 @@
+// Probes that need an idle cluster, or a fault at an exact point of a question.
+import assert from 'node:assert/strict';
+import { getMaxEstimateMs } from '../checks/fairness.js';
+import { Host, isRetryable } from '../host.js';
+import { readClock, sleep, waitUntil } from '../time.js';
+import { createAnswer, Game, SHORT_ALLOWANCE } from './game.js';
+
+/** @import {Cluster} from '../cluster.js' */
+
+/**
+ * Lets players on a follower's node see a prompt for `serviceTimeMs`, interrupts the primary, and expects a report of
+ * 5 us to be refused on the same connection, after a reconnect and after a reload.
+ * @param {Cluster} cluster @param {number} serviceTimeMs
+ * @param {(primary: import('../cluster.js').ClusterNode) => Promise<void>} interruptPrimary
+ */
+async function expectLowerBoundAfter(cluster, serviceTimeMs, interruptPrimary) {
+  const game = await Game.create(new Host(cluster.manifest), SHORT_ALLOWANCE);
+  const [primaryIndex, firstIndex, secondIndex] = await game.getReplicaIndexes();
+  const playerIds = ['connected', 'reconnected', 'reloaded', 'silent'];
+  const clients = await Promise.all(playerIds.map((playerId) => game.joinPlayer(playerId, firstIndex)));
+  await game.openQuestion();
+  await game.waitForServiceTime(await clients[3].readFrame('prompt'), serviceTimeMs);
+  await interruptPrimary(cluster.manifest.nodes[primaryIndex]);
+  const replies = [];
+  for (const client of [
+    clients[0],
+    await game.joinPlayer('reconnected', secondIndex),
+    await game.joinPlayer('reloaded', secondIndex, 'second-session'),
+  ]) {
+    replies.push(await client.requestReply(createAnswer(await client.readFrame('prompt'), 5)));
+  }
+  assert.deepEqual(replies, Array(3).fill('excessive_delay'));
+}
+
+/** @type {import('./game.js').ClusterProbes} */
+export const OUTAGE_PROBES = {
+  'a 300 ms pause of the primary does not reset the lower bound': (cluster) =>
+    expectLowerBoundAfter(cluster, 4000, (primary) => cluster.pauseNodes([primary], () => sleep(300))),
+
+  async "the silence of one player's own connections on an idle node does not reset the lower bound"(cluster) {
+    const game = await Game.create(new Host(cluster.manifest), SHORT_ALLOWANCE);
+    const [client] = [await game.joinPlayer('a'), await game.joinPlayer('silent')];
+    await game.openQuestion();
+    await game.waitForServiceTime(await client.readFrame('prompt'), 4000);
+    for (const hedged of [await game.joinPlayer('a', 1), await game.joinPlayer('a', 1)]) hedged.answersPings = false;
+    // Exceeds a ping interval plus the time that a node needs to detect an outage.
+    await sleep(4000);
+    const rejoined = await game.joinPlayer('a', 2);
+    assert.equal(await rejoined.requestReply(createAnswer(await rejoined.readFrame('prompt'), 5)), 'excessive_delay');
+  },
+
+  async 'a pause beyond max_link_delay_ms neither refuses an answer nor enters its delay estimate'(cluster) {
+    const game = await Game.create(new Host(cluster.manifest), { min_allowance_ms: 3000, max_link_delay_ms: 3000 });
+    const joinedAt = readClock();
+    const client = await game.joinPlayer('a');
+    await game.openQuestion({ answer_window_ms: 100 });
+    const prompt = await client.readFrame('prompt');
+    let maxRoundTripMs = 0;
+    await cluster.pauseNodes(cluster.manifest.nodes, async () => {
+      maxRoundTripMs = readClock() - joinedAt;
+      await sleep(100);
+      client.sendFrame({ type: 'displayed', question: 1 });
+      client.sendFrame(createAnswer(prompt, 100_000));
+      await sleep(4000);
+    });
+    assert.equal((await client.readFrame('receipt', 'refusal')).type, 'receipt');
+    const { evidence } = await game.readOutcome('a');
+    assert.ok(evidence.predicted_delay_ms <= getMaxEstimateMs(maxRoundTripMs), JSON.stringify(evidence));
+  },
+
+  async 'without a quorum, a primary shows no welcome, prompt, verdict, cutoff, ruling or negative read'(cluster) {
+    const host = new Host(cluster.manifest);
+    const game = await Game.create(host);
+    const createGameOnPrimary = async () => {
+      const idleGame = await Game.create(host);
+      const [primaryIndex] = await game.getReplicaIndexes();
+      return (await idleGame.getReplicaIndexes())[0] === primaryIndex ? { idleGame, primaryIndex } : undefined;
+    };
+    const { idleGame, primaryIndex } = await waitUntil(
+      createGameOnPrimary,
+      'a second room of the same primary',
+      15_000,
+    );
+    const [accepted, refused, idle, joining] = [
+      await game.joinPlayer('accepted', primaryIndex),
+      await game.joinPlayer('refused', primaryIndex),
+      await idleGame.joinPlayer('idle', primaryIndex),
+      await game.connectClient(primaryIndex),
+    ];
+    const clients = [accepted, refused, idle, joining];
+    const join = await game.createJoin('joining');
+    await game.openQuestion({ close_after: { answer_count: 1, trailing_ms: 0 } });
+    const [prompt] = await Promise.all([accepted, refused].map((client) => client.readFrame('prompt')));
+    const primary = cluster.manifest.nodes[primaryIndex];
+    const others = cluster.manifest.nodes.filter((node) => node !== primary);
+    await cluster.pauseNodes(others, async () => {
+      const frameCounts = clients.map(({ frames }) => frames.length);
+      accepted.sendFrame(createAnswer(prompt, 5));
+      refused.sendFrame(createAnswer(prompt, 2 ** 53 - 1));
+      joining.sendFrame(join);
+      const responses = await Promise.all([
+        host.sendOnce('PUT', idleGame.getQuestionPath(1), { prompt: 'text' }, primary),
+        host.sendOnce('PUT', game.getQuestionPath(3), { prompt: 'text' }, primary),
+        ...['1/ruling', '2/ruling', '1/answers/accepted'].map((route) =>
+          host.sendOnce('GET', `${game.roomPath}/questions/${route}`, undefined, primary),
+        ),
+      ]);
+      assert.deepEqual(
+        responses.filter(({ status }) => !isRetryable(status)),
+        [],
+      );
+      assert.deepEqual(
+        clients.flatMap(({ frames }, index) => frames.slice(frameCounts[index])).filter(({ type }) => type !== 'ping'),
+        [],
+      );
+    });
+  },
+
+  async 'a crash of the primary neither disconnects the players of other nodes nor resets their lower bound'(cluster) {
+    await expectLowerBoundAfter(cluster, 6000, (primary) => cluster.stopNode(primary));
+  },
+};
