@@ -51,7 +51,7 @@ function expectPlannedAnswers(model, expect, faultClass) {
 }
 
 /**
- * docs/guarantees.md counts as link delay a client partition of a node with one connection, and a brief one of a nearly idle node.
+ * docs/guarantees.md counts as link delay a client partition of a node with one player, and a brief one of a nearly idle node.
  * @param {Model} model @param {Turn} turn
  */
 function getUndetectableOutageMs(model, { round, playerId }) {
@@ -64,11 +64,11 @@ function getUndetectableOutageMs(model, { round, playerId }) {
         frames.some(({ frame, at }) => frame.type === 'welcome' && at < outage.startAt) &&
         (close?.at ?? Infinity) > outage.startAt,
     );
-    const maxCount = outage.at - outage.startAt <= IDLE_DETECTION_MS ? MAX_IDLE_CONNECTION_COUNT : 1;
-    const isAffected = connections.some(
+    const ownCount = connections.filter(
       (connection) => connection.roomId === round.roomId && connection.playerId === playerId,
-    );
-    return isAffected && connections.length <= maxCount;
+    ).length;
+    const maxCount = outage.at - outage.startAt <= IDLE_DETECTION_MS ? MAX_IDLE_CONNECTION_COUNT : ownCount;
+    return ownCount > 0 && connections.length <= maxCount;
   });
   return outages.reduce((sum, { startAt, at }) => sum + at - Math.max(startAt, round.requestedAt), 0);
 }

@@ -1,5 +1,6 @@
 // Probes that need an idle cluster, or a fault at an exact point of a question.
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
 import { getMaxEstimateMs } from '../checks/fairness.js';
 import { Host, isRetryable } from '../host.js';
 import { readClock, sleep, waitUntil } from '../time.js';
@@ -9,27 +10,37 @@ import { createAnswer, Game, SHORT_ALLOWANCE } from './game.js';
 
 /**
  * Lets players on a follower's node see a prompt for `serviceTimeMs`, interrupts the primary, and expects a report of
- * 5 us to be refused on the same connection, after a reconnect and after a reload.
+ * 5 us to be refused on the same connection, after a reconnect or reload, on a third connection, and after 20 joins.
  * @param {Cluster} cluster @param {number} serviceTimeMs
  * @param {(primary: import('../cluster.js').ClusterNode) => Promise<void>} interruptPrimary
  */
 async function expectLowerBoundAfter(cluster, serviceTimeMs, interruptPrimary) {
   const game = await Game.create(new Host(cluster.manifest), SHORT_ALLOWANCE);
   const [primaryIndex, firstIndex, secondIndex] = await game.getReplicaIndexes();
-  const playerIds = ['connected', 'reconnected', 'reloaded', 'silent'];
-  const clients = await Promise.all(playerIds.map((playerId) => game.joinPlayer(playerId, firstIndex)));
+  const playerIds = ['connected', 'silent', 'reconnected', 'reloaded', 'hedged', 'hedged', 'repeated'];
+  const [connected, silent] = await Promise.all(playerIds.map((playerId) => game.joinPlayer(playerId, firstIndex)));
   await game.openQuestion();
-  await game.waitForServiceTime(await clients[3].readFrame('prompt'), serviceTimeMs);
+  await game.waitForServiceTime(await silent.readFrame('prompt'), serviceTimeMs);
   await interruptPrimary(cluster.manifest.nodes[primaryIndex]);
-  const replies = [];
-  for (const client of [
-    clients[0],
-    await game.joinPlayer('reconnected', secondIndex),
-    await game.joinPlayer('reloaded', secondIndex, 'second-session'),
-  ]) {
-    replies.push(await client.requestReply(createAnswer(await client.readFrame('prompt'), 5)));
+  const [currentPrimaryIndex] = await game.getReplicaIndexes();
+  for (let joinCount = 0; joinCount < 20; joinCount++) {
+    const client = await game.joinPlayer('repeated', currentPrimaryIndex);
+    await client.readFrame('prompt');
+    await client.closeSocket(1001);
   }
-  assert.deepEqual(replies, Array(3).fill('excessive_delay'));
+  const clients = {
+    connected,
+    reconnected: await game.joinPlayer('reconnected', secondIndex),
+    reloaded: await game.joinPlayer('reloaded', secondIndex, 'second-session'),
+    hedged: await game.joinPlayer('hedged', secondIndex),
+    repeated: await game.joinPlayer('repeated', secondIndex),
+  };
+  const unexpectedReplies = [];
+  for (const [playerId, client] of Object.entries(clients)) {
+    const reply = await client.requestReply(createAnswer(await client.readFrame('prompt'), 5));
+    if (reply !== 'excessive_delay') unexpectedReplies.push(`${playerId}: ${reply}`);
+  }
+  assert.deepEqual(unexpectedReplies, []);
 }
 
 /** @type {import('./game.js').ClusterProbes} */
@@ -47,6 +58,28 @@ export const OUTAGE_PROBES = {
     await sleep(4000);
     const rejoined = await game.joinPlayer('a', 2);
     assert.equal(await rejoined.requestReply(createAnswer(await rejoined.readFrame('prompt'), 5)), 'excessive_delay');
+  },
+
+  async 'joining continuously does not stop the lower bound'(cluster) {
+    const game = await Game.create(new Host(cluster.manifest), { max_link_delay_ms: 5500 });
+    const [client] = [await game.joinPlayer('a'), await game.joinPlayer('silent')];
+    const join = await game.createJoin('a');
+    await game.openQuestion();
+    const prompt = await client.readFrame('prompt');
+    let isJoining = true;
+    const joinContinuously = async () => {
+      // Connecting in advance leaves hardly any time between two joins.
+      const connections = [game.connectClient(), game.connectClient(), game.connectClient()];
+      for (let index = 0; isJoining; index++) {
+        const joining = await connections[index];
+        joining.sendFrame(join);
+        connections.push(game.connectClient());
+        await once(joining.socket, 'message', { signal: AbortSignal.timeout(15_000) });
+        joining.socket.terminate();
+      }
+    };
+    await Promise.all([joinContinuously(), game.waitForServiceTime(prompt, 8000).finally(() => (isJoining = false))]);
+    assert.equal(await (await game.joinPlayer('a')).requestReply(createAnswer(prompt, 5)), 'excessive_delay');
   },
 
   async 'a pause beyond max_link_delay_ms neither refuses an answer nor enters its delay estimate'(cluster) {
@@ -117,6 +150,7 @@ export const OUTAGE_PROBES = {
   },
 
   async 'a crash of the primary neither disconnects the players of other nodes nor resets their lower bound'(cluster) {
-    await expectLowerBoundAfter(cluster, 6000, (primary) => cluster.stopNode(primary));
+    // A player with two connections is credited with 5 s, in which the loss of one may have gone unnoticed.
+    await expectLowerBoundAfter(cluster, 12_000, (primary) => cluster.stopNode(primary));
   },
 };

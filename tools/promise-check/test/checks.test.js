@@ -123,7 +123,7 @@ test('a stall of the checker excuses a lost answer only if it exhausts the allow
   }
 });
 
-test('a long client partition excuses a lost answer only on a node with one connection', () => {
+test('a long client partition excuses a lost answer only on a node with one player', () => {
   const events = [
     ...createHistory(),
     { kind: 'outage', startAt: 3020, at: 5600, nodeId: 'n1', cause: 'client_partition' },
