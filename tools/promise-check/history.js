@@ -21,10 +21,12 @@ import { readClock } from './time.js';
  * @typedef {{kind: 'outage', startAt: number, at: number, nodeId: string,
  *   cause: 'pause' | 'kill' | 'client_partition'}} OutageEvent An interval in which a node could not serve its clients.
  * @typedef {{kind: 'stall', startAt: number, at: number}} StallEvent The checker's own event loop was blocked.
+ * @typedef {{kind: 'starvation', startAt: number, at: number, nodeId: string, durationMs: number}} StarvationEvent
+ *   Within the interval, the machine kept a gateway thread of the node from running for `durationMs`.
  * @typedef {{kind: 'failure', at: number, detail: string}} FailureEvent A node exited or a step timed out.
  * @typedef {{kind: 'audit', at: number}} AuditEvent Play has ended; later events read a restarted cluster.
  * @typedef {ConnectEvent | FrameEvent | CloseEvent | HttpEvent | PlanEvent | FaultEvent | OutageEvent | StallEvent
- *   | FailureEvent | AuditEvent} HistoryEvent
+ *   | StarvationEvent | FailureEvent | AuditEvent} HistoryEvent
  * @typedef {{recordEvent(event: HistoryEvent): void, drainedAt: number}} Recorder
  */
 

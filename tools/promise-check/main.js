@@ -10,6 +10,7 @@ import { Network } from './network.js';
 import { parseOptions, USAGE } from './options.js';
 import { runProbes } from './probes/index.js';
 import { Random } from './random.js';
+import { monitorStarvation } from './starvation.js';
 import { readClock, sleep } from './time.js';
 import { Workload } from './workload.js';
 
@@ -27,6 +28,7 @@ async function playUnderFaults(cluster, options) {
   const network = new Network();
   await cluster.routePeersThrough(network);
   await cluster.restartAllNodes();
+  monitorStarvation(cluster);
   const host = new Host(cluster.manifest, recorder);
   const workload = new Workload({ host, network, recorder }, new Random(`${seed}/workload`), options);
   await workload.start();

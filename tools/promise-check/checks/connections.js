@@ -16,6 +16,7 @@ const REPLAY_TIMEOUT_MS = 2000;
  */
 function expectTimelyFrames(model, expect, getTimeoutMs) {
   let maxWaitMs = 0;
+  let lateCount = 0;
   for (const { frames, close, nodeId, connectionId } of model.connections.values()) {
     let nextMs;
     for (const [index, event] of frames.entries()) {
@@ -26,9 +27,13 @@ function expectTimelyFrames(model, expect, getTimeoutMs) {
       const endAt = (frames[nextIndex] ?? close ?? event).at;
       if (timeoutMs === undefined || model.hasOutage(nodeId, event.at, endAt)) continue;
       const rawWaitMs = endAt - event.at;
-      const waitMs = Math.round(
+      let waitMs = Math.round(
         rawWaitMs - (rawWaitMs > maxWaitMs || rawWaitMs > timeoutMs ? model.getCheckerLagMs(event.at, endAt) : 0),
       );
+      if (waitMs > timeoutMs) {
+        lateCount++;
+        waitMs -= Math.round(model.getStarvationMs(nodeId, event.at, endAt));
+      }
       maxWaitMs = Math.max(maxWaitMs, waitMs);
       expect(
         waitMs <= timeoutMs,
@@ -36,7 +41,7 @@ function expectTimelyFrames(model, expect, getTimeoutMs) {
       );
     }
   }
-  return `the longest wait was ${maxWaitMs} ms`;
+  return `the longest wait was ${maxWaitMs} ms, after subtracting CPU starvation from ${lateCount}`;
 }
 
 /** @param {Model} model @param {ConnectionRecord} connection @param {number} at */

@@ -58,6 +58,7 @@ export class Model {
     this.faults = events.filter((event) => event.kind === 'fault');
     this.outages = events.filter((event) => event.kind === 'outage');
     this.stalls = events.filter((event) => event.kind === 'stall');
+    this.starvations = events.filter((event) => event.kind === 'starvation');
     this.failures = events.filter((event) => event.kind === 'failure');
     this.auditAt = events.find((event) => event.kind === 'audit')?.at ?? Infinity;
     this.feedPages = this.requests.filter(({ path, status }) => path.startsWith('/v1/feeds/') && status === 200);
@@ -108,6 +109,13 @@ export class Model {
       .sort((first, second) => second - first)
       .slice(0, 3)
       .reduce((sum, duration) => sum + duration, 0);
+  }
+
+  /** @param {string} nodeId @param {number} startAt @param {number} endAt */
+  getStarvationMs(nodeId, startAt, endAt) {
+    return this.starvations
+      .filter((starvation) => starvation.nodeId === nodeId && overlapsInterval(starvation, startAt, endAt))
+      .reduce((sum, { durationMs }) => sum + durationMs, 0);
   }
 
   /** @param {string} nodeId @param {number} startAt @param {number} endAt */

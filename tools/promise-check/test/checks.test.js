@@ -123,6 +123,18 @@ test('a stall of the checker excuses a lost answer only if it exhausts the allow
   }
 });
 
+test("only the starvation of a connection's own node excuses a late frame, and only by its length", () => {
+  for (const [nodeId, durationMs, expected] of [
+    ['n1', 600, 'PASS'],
+    ['n1', 400, 'FAIL'],
+    ['n2', 600, 'FAIL'],
+  ]) {
+    const events = [...createHistory(), { kind: 'starvation', startAt: 7100, at: 7800, nodeId, durationMs }];
+    DEFECTS['C5 frame_after_answer']['silence after an answer'](events);
+    assert.equal(getVerdict(events, 'C5 frame_after_answer'), expected);
+  }
+});
+
 test('a long client partition excuses a lost answer only on a node with one player', () => {
   const events = [
     ...createHistory(),
