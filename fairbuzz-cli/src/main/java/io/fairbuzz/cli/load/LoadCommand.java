@@ -106,13 +106,11 @@ public final class LoadCommand implements Callable<Integer> {
 
     private Report runWorkload(OutputDirectory output, Path manifestFile) throws IOException, InterruptedException {
         List<Integer> cpus = listWorkerCpus();
-        int processorCount = Runtime.getRuntime().availableProcessors();
-        // Prompts reach the loops unevenly. With more loops than CPUs, those with a backlog take the CPUs from the
-        // nodes.
-        int unpinnedLoopCount = saturatesSharedCpus(output) ? 2 * processorCount : processorCount / 2;
         Coordinator.WorkerCommandBuilder commandBuilder = (workerIndex, roomIds) -> {
             List<Integer> share = CpuList.selectShare(cpus, workerIndex, output.workerCount());
-            int cpuCount = share.isEmpty() ? unpinnedLoopCount / output.workerCount() : share.size();
+            int cpuCount = share.isEmpty()
+                    ? Runtime.getRuntime().availableProcessors() / 2 / output.workerCount()
+                    : share.size();
             int threadCount = Math.clamp(cpuCount, 1, MAX_THREADS_PER_WORKER);
             return options.buildWorkerCommand(
                     output.workload(),
@@ -133,7 +131,7 @@ public final class LoadCommand implements Callable<Integer> {
     private boolean saturatesSharedCpus(OutputDirectory output) {
         int playersPerCpu = Population.countPeakPlayers(output.workload())
                 / Runtime.getRuntime().availableProcessors();
-        return options.manifestFile == null && serverCpus == null && playersPerCpu >= SATURATING_PLAYERS_PER_CPU;
+        return serverCpus == null && playersPerCpu >= SATURATING_PLAYERS_PER_CPU;
     }
 
     /** Returns the CPUs of this process that the nodes do not use. An empty list sets no affinity. */
