@@ -69,6 +69,11 @@ public final class Gateway {
         links.values().forEach(ShardLink::markOverload);
     }
 
+    /** While packets wait to be passed in, a primary's silence proves nothing, so no player is redirected for it. */
+    public void setPacketsQueued(boolean queued) {
+        context.hasQueuedPackets = queued;
+    }
+
     /** Starts the search for new primaries at once. Without this hint it starts after a timeout. */
     public void onNodeDisconnected(String nodeId) {
         links.values().forEach(link -> link.suspectNode(nodeId));

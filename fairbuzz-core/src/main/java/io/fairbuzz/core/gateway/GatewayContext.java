@@ -26,6 +26,8 @@ final class GatewayContext {
 
     private final LongSupplier clock;
 
+    boolean hasQueuedPackets;
+
     GatewayContext(
             long gatewayId,
             LongSupplier clock,

@@ -108,7 +108,7 @@ final class ShardLink {
         }
         long serviceTime = context.serviceClock.getServiceTime();
         long silenceMicros = serviceTime - lastReceivedAt;
-        if (silenceMicros > REDIRECT_TIMEOUT_MICROS && locator.isCutOff(serviceTime)) {
+        if (silenceMicros > REDIRECT_TIMEOUT_MICROS && !context.hasQueuedPackets && locator.isCutOff(serviceTime)) {
             // Without a Detach, the primary treats these players as lost with their gateway and grants the grace.
             closeLink();
             List.copyOf(sessions.values())

@@ -120,6 +120,17 @@ class FailoverTest {
     }
 
     @Test
+    void gatewayRedirectsNobodyWhilePacketsAreQueued() {
+        shard.gatewayA.partitioned = true;
+        shard.gatewayA.core.setPacketsQueued(true);
+        shard.advanceMillis(2100);
+        assertThat(first.frames).containsExactly("welcome");
+        shard.gatewayA.core.setPacketsQueued(false);
+        shard.advanceMillis(20);
+        assertThat(first.frames).endsWith("close PRIMARY_UNREACHABLE");
+    }
+
+    @Test
     void gatewayCutOffFromThePrimarySendsItsPlayersOn() {
         shard.gatewayA.partitioned = true;
         shard.advanceMillis(2100);

@@ -99,6 +99,7 @@ final class GatewayDriver implements PlayerService {
             if (loop.isOverloaded(nowMicros) || inboxBacklog.isOverloaded(nowMicros)) {
                 gateway.reportOverload();
             }
+            gateway.setPacketsQueued(!inbox.isEmpty());
             tickIntervalMicros = gateway.tick(drainedUntilMicros, nowMicros < busyUntilMicros);
             pauseCount = gateway.getPauseCount();
             pausedMicros = gateway.getPausedMicros();
