@@ -168,11 +168,13 @@ public final class Node implements AutoCloseable {
         transport.addDisconnectListener(clientPort::onNodeDisconnected);
         openClientPort.complete(clientPort);
         addComponent(CollectionScheduler.start());
+        // A node leads this early only after a full restart. Its seated players are then about to reconnect.
+        int returningPlayerCount = newAgent.countLedSeats();
         warmUp = addComponent(NodeWarmUp.start(
                 config.dataDirectory().resolve("warm-up"),
                 restarted,
                 warmUpTimeLimit,
-                clientPort::getPlayerConnectionCount));
+                () -> Math.max(returningPlayerCount, clientPort.getPlayerConnectionCount())));
         agent = newAgent;
         LOGGER.info(
                 "Node {} listens on {} for clients and on {} for nodes",

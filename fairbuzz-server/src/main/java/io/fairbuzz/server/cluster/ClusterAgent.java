@@ -87,6 +87,14 @@ public final class ClusterAgent implements AutoCloseable {
         return recovery.isDone() && !isLeaving();
     }
 
+    /** Returns the seat count of the shards that this node leads. */
+    public int countLedSeats() {
+        return replicas.getLogs().entrySet().stream()
+                .filter(entry -> node.nodeId().equals(entry.getValue().getLeader()))
+                .mapToInt(entry -> services.getSeatCount(entry.getKey()))
+                .sum();
+    }
+
     /** Blocks until the node has joined and caught up, or {@code timeout} has passed. */
     public void waitForRecovery(Duration timeout) {
         recovery.copy()
