@@ -164,7 +164,7 @@ class ReplicatedLogTest {
 
         assertThatThrownBy(() -> group.startNode("c", MEMBERS)).hasMessageContaining("cannot start");
         assertThat(group.fatalErrors.getFirst()).contains("entries is corrupt");
-        group.expectFatalErrors();
+        group.fatalErrors.clear();
     }
 
     @Test
@@ -185,7 +185,7 @@ class ReplicatedLogTest {
 
         assertThat(group.fatalErrors)
                 .allMatch(message -> message.contains("/a/snapshots/") && message.contains("is corrupt"));
-        group.expectFatalErrors();
+        group.expectFatalErrors("cannot send its snapshot");
     }
 
     private void corruptSnapshot(String nodeId) throws IOException {
@@ -209,6 +209,6 @@ class ReplicatedLogTest {
         TestGroup.waitUntil("the error is reported", () -> !group.fatalErrors.isEmpty());
         group.killNodes("a");
         assertThat(group.fatalErrors.getFirst()).contains("cannot apply an entry");
-        group.expectFatalErrors();
+        group.fatalErrors.clear();
     }
 }

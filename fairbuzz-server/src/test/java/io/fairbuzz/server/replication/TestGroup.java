@@ -48,7 +48,7 @@ final class TestGroup implements AutoCloseable {
     private final ReplicationOptions options;
     private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
     private final Map<String, Replica> replicas = new ConcurrentHashMap<>();
-    private boolean fatalErrorsExpected;
+    private List<String> expectedErrorTexts = List.of();
 
     TestGroup(Path root, ReplicationOptions options) {
         this.root = root;
@@ -164,13 +164,14 @@ final class TestGroup implements AutoCloseable {
                         .join());
     }
 
-    void expectFatalErrors() {
-        fatalErrorsExpected = true;
+    /** Every fatal error up to {@link #close} must contain one of {@code texts}. */
+    void expectFatalErrors(String... texts) {
+        expectedErrorTexts = List.of(texts);
     }
 
     @Override
     public void close() {
         killNodes(replicas.keySet().toArray(String[]::new));
-        assertThat(!fatalErrors.isEmpty()).as("has fatalErrors=%s", fatalErrors).isEqualTo(fatalErrorsExpected);
+        assertThat(fatalErrors).allMatch(message -> expectedErrorTexts.stream().anyMatch(message::contains));
     }
 }
