@@ -31,15 +31,24 @@ Read: the Java source jar, and the checkpoint code in C++ at commits other than 
 | `close` may be repeated | True. It ignores errors, which is harmless for a working copy that is never reopened |
 | `close` is safe during another call | No, it frees the native object at once. `lifecycleLock` excludes that |
 
-## Reading a log segment during its deletion
+## Reading a log entry during its truncation
 
 SOFAJRaft's `LogManagerImpl.getEntry` checks the index, releases its lock, reads, and treats a missing entry as
-corruption. Holding the lock across the read would block appends behind a lagging follower's disk reads. Instead,
-`truncatePrefix` unlinks segments and leaves them open until the next truncation that removes any. That costs one
-snapshot interval of disk space, about 8 MB.
+corruption. That halts a healthy node.
 
-A read can still halt the node if its thread stalls between the check and the read across two such truncations, or
-across a loss of leadership and the truncation of that entry as a conflicting suffix.
+| Option | Result |
+|---|---|
+| Hold the library's lock across the read | Not built: appends would wait for a lagging follower's disk reads |
+| Keep deleted segments open until the next truncation | The first fix. It cost 8 MB of disk, and covered neither a reader that stalls across two truncations nor a suffix truncation or reset |
+| **A second lock, held from the check to the read** | `LockingLogManager`. A truncation waits only for reads that have begun, because later ones see the narrowed range |
+
+The library constructs its log manager in a private method, so `RaftNode` replaces it in the one callback before its
+initialization. `LockingLogManagerTest` suspends a reader in that window, and shows that the library's own manager fails
+for all three kinds of truncation. In a running node we found a path only for the prefix case: a leader's step-down waits
+for its replicators' locks, and so for their reads.
+
+Reads also went through the segment's `FileChannel`, which closes for every thread when one reader is interrupted. A
+node's shutdown interrupts the control thread, which reads the last term. Reads now use `RandomAccessFile`.
 
 ## Firefox with `resistFingerprinting`
 

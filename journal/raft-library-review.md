@@ -26,8 +26,11 @@ Of the two other unreleased fixes, one is in a request processor that we do not 
 exception in `stepDown`, for which we found no trigger.
 
 A leader that read an entry for a lagging follower just as its segment was deleted reported a corrupt log;
-[library-review.md](library-review.md) has the fix. One weakness remains, and it stops a node rather than give a wrong
-answer: a snapshot file that is corrupted on the leader after it was loaded is copied, and stops the receiver.
+[library-review.md](library-review.md) has the fix.
+
+A snapshot file that became corrupt on the leader was copied, and stopped the receiver. An automatic rebuild would have
+stopped one target after another. The sender now verifies its snapshot when a copy starts. Table files over 1 MB are
+checked by size only, so a flipped bit in one is still copied, and stops whichever replica reads or compacts that block.
 
 RocksDB runs without a write-ahead log, so a checkpoint must flush the memtable. Its header documents that the default
 arguments always flush and that table files are hard-linked, and the Java binding passes the defaults (read in the
