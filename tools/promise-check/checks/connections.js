@@ -7,6 +7,7 @@ import { getFrames, isExcluded } from './model.js';
 const ANSWER_FRAME_TIMEOUT_MS = 500;
 /** The frames that follow a welcome arrive within this time. */
 const REPLAY_TIMEOUT_MS = 2000;
+const JOIN_TIMEOUT_MS = 10_000;
 
 /**
  * Expects a frame within a timeout after each frame for which `getTimeoutMs` returns one, unless the node was paused,
@@ -47,6 +48,15 @@ function expectTimelyFrames(model, expect, getTimeoutMs) {
 /** @param {Model} model @param {ConnectionRecord} connection @param {number} at */
 function wasReplaced(model, { roomId, playerId, sessionId }, at) {
   return model.getSessions(roomId, playerId).findLast(({ startAt }) => startAt <= at)?.sessionId !== sessionId;
+}
+
+/** A stalled checker can be this late. @param {ConnectionRecord} connection @param {number} closedAt */
+function missedJoinTimeout({ at, frames }, closedAt) {
+  const join = frames.find(({ frame }) => frame.type === 'join');
+  return (
+    (join ? join.at + (join.lagMs ?? 0) : closedAt) - at > JOIN_TIMEOUT_MS &&
+    frames.every(({ kind }) => kind === 'sent')
+  );
 }
 
 /** @type {Check[]} */
@@ -118,13 +128,14 @@ export const CONNECTION_CHECKS = [
   },
   {
     name: 'C4 close_codes',
-    subject: 'connections got no error frame, no 4001 or 4004, and 4003 only after a reload',
+    subject: 'connections got no error frame, no 4001, 4003 only after a reload, and 4004 only for an overdue join',
     run(model, expect) {
       for (const connection of model.connections.values()) {
         const { close, frames, connectionId } = connection;
         const isAllowed =
           !close ||
           [1001, 1006, 4002].includes(close.code) ||
+          (close.code === 4004 && missedJoinTimeout(connection, close.at)) ||
           (close.code === 4003 && wasReplaced(model, connection, close.at));
         expect(
           isAllowed && frames.every(({ frame }) => frame.type !== 'error'),

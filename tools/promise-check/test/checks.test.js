@@ -135,6 +135,17 @@ test("only the starvation of a connection's own node excuses a late frame, and o
   }
 });
 
+test('close code 4004 is correct only for a join that is overdue', () => {
+  for (const [joinAt, expected] of Object.entries({ 9000: 'FAIL', 11_000: 'PASS' })) {
+    const events = [
+      { kind: 'connect', at: 0, connectionId: 1, roomId: 'r', playerId: 'a', sessionId: 's', nodeId: 'n1' },
+      { kind: 'sent', at: Number(joinAt), connectionId: 1, frame: { type: 'join' } },
+      { kind: 'close', at: 12_000, connectionId: 1, code: 4004, byClient: false },
+    ];
+    assert.equal(getVerdict(events, 'C4 close_codes'), expected);
+  }
+});
+
 test('a long client partition excuses a lost answer only on a node with one player', () => {
   const events = [
     ...createHistory(),
