@@ -46,8 +46,8 @@ so it was narrowed. Three conditions were later widened:
 - Detecting a cut-off takes a ping interval plus the link's round trip, not a fixed 2.5 s.
 - A connection that a reload replaces during a cut-off no longer counts as the node's second one.
 
-One delay was left in place. After a full restart, a reloaded session gets no prompt but is awaited for a whole
-window, because it may have seen the prompt before the restart. Repeated failovers repeat that wait.
+After a full restart, a reloaded session got no prompt but was awaited for a whole window by every later primary, which
+could not know whether it had seen the prompt before. The `MarkPromptWithheld` record now tells them.
 
 ## Results
 

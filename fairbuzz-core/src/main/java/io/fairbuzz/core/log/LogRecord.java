@@ -81,6 +81,18 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Sets {@link Participant#promptWithheld}. */
+    record MarkPromptWithheld(String roomId, int question, String playerId, boolean withheld) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(11)
+                    .writeString(roomId)
+                    .writeNumber(question)
+                    .writeString(playerId)
+                    .writeBoolean(withheld);
+        }
+    }
+
     /**
      * Closes a question. Each replica builds the ranking from the log and compares it with {@code digest}.
      */
@@ -138,6 +150,9 @@ public sealed interface LogRecord extends Encodable {
                         CloseEvidence.read(reader));
             case 9 -> new ImportValues(reader.readList(StoredValue::read));
             case 10 -> new ConfirmLeadership();
+            case 11 ->
+                new MarkPromptWithheld(
+                        reader.readString(), reader.readInt(), reader.readString(), reader.readBoolean());
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

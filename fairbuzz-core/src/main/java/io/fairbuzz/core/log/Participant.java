@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A player's state in an open question.
  *
  * @param seated whether the player had a seat at the opening, held by {@code sessionHash}
+ * @param promptWithheld whether the current session began while the question had no known age, and so has had no prompt
  */
 public record Participant(
         String playerId,
@@ -17,28 +18,42 @@ public record Participant(
         long sessionHash,
         boolean eligible,
         boolean passed,
+        boolean promptWithheld,
         @Nullable JudgedAnswer judged)
         implements Encodable {
+    private static final int PASSED_FLAG = 1;
+    private static final int PROMPT_WITHHELD_FLAG = 2;
+
     /** Returns whether an answer of this player could still be accepted. */
     public boolean isUndecided() {
         return eligible && !passed && judged == null;
     }
 
     Participant withPass() {
-        return new Participant(playerId, seated, sessionHash, eligible, true, judged);
+        return new Participant(playerId, seated, sessionHash, eligible, true, promptWithheld, judged);
+    }
+
+    Participant withPromptWithheld(boolean withheld) {
+        return new Participant(playerId, seated, sessionHash, eligible, passed, withheld, judged);
     }
 
     Participant withAnswer(JudgedAnswer answer) {
-        return new Participant(playerId, seated, sessionHash, eligible, passed, answer);
+        return new Participant(playerId, seated, sessionHash, eligible, passed, promptWithheld, answer);
     }
 
     static Participant read(BinaryReader reader) {
+        String playerId = reader.readString();
+        boolean seated = reader.readBoolean();
+        long sessionHash = reader.readLong();
+        boolean eligible = reader.readBoolean();
+        int flags = reader.readByte();
         return new Participant(
-                reader.readString(),
-                reader.readBoolean(),
-                reader.readLong(),
-                reader.readBoolean(),
-                reader.readBoolean(),
+                playerId,
+                seated,
+                sessionHash,
+                eligible,
+                (flags & PASSED_FLAG) != 0,
+                (flags & PROMPT_WITHHELD_FLAG) != 0,
                 reader.readOptional(JudgedAnswer::read));
     }
 
@@ -48,7 +63,7 @@ public record Participant(
                 .writeBoolean(seated)
                 .writeNumber(sessionHash)
                 .writeBoolean(eligible)
-                .writeBoolean(passed)
+                .writeByte((passed ? PASSED_FLAG : 0) | (promptWithheld ? PROMPT_WITHHELD_FLAG : 0))
                 .writeOptional(judged);
     }
 }

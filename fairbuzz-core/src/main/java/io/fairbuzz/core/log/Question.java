@@ -45,7 +45,13 @@ public final class Question implements Encodable {
         List<Participant> participants = new ArrayList<>(seats.size());
         for (Seat seat : seats) {
             participants.add(new Participant(
-                    seat.playerId(), true, seat.sessionHash(), !excluded.contains(seat.playerId()), false, null));
+                    seat.playerId(),
+                    true,
+                    seat.sessionHash(),
+                    !excluded.contains(seat.playerId()),
+                    false,
+                    false,
+                    null));
         }
         return new Question(number, settings, participants);
     }
@@ -62,7 +68,7 @@ public final class Question implements Encodable {
         }
         putParticipant(
                 participant == null
-                        ? new Participant(playerId, false, 0, false, false, judged)
+                        ? new Participant(playerId, false, 0, false, false, false, judged)
                         : participant.withAnswer(judged));
         return true;
     }
@@ -74,6 +80,16 @@ public final class Question implements Encodable {
             return false;
         }
         putParticipant(participant.withPass());
+        return true;
+    }
+
+    /** Returns whether the player is undecided and the value has changed. */
+    public boolean setPromptWithheld(String playerId, boolean withheld) {
+        Participant participant = unanswered.get(playerId);
+        if (participant == null || !participant.isUndecided() || participant.promptWithheld() == withheld) {
+            return false;
+        }
+        putParticipant(participant.withPromptWithheld(withheld));
         return true;
     }
 

@@ -69,6 +69,10 @@ public final class ShardState {
                 Question question = findOpenQuestion(pass.roomId(), pass.question());
                 yield question != null && question.bindPass(pass.playerId());
             }
+            case LogRecord.MarkPromptWithheld mark -> {
+                Question question = findOpenQuestion(mark.roomId(), mark.question());
+                yield question != null && question.setPromptWithheld(mark.playerId(), mark.withheld());
+            }
             case LogRecord.Ruling ruling -> updateRoom(ruling.roomId(), room -> closeQuestion(room, ruling, ranker));
             case LogRecord.ConfirmLeadership _ -> false;
             case LogRecord.ImportValues values -> {

@@ -96,6 +96,10 @@ final class Player {
     void replaceSession(long newSessionHash) {
         sessionHash = newSessionHash;
         context.pipeline.proposeRecord(new LogRecord.SeatPlayer(room.id, id, newSessionHash));
+        Round round = room.getRound();
+        if (round != null) {
+            round.updatePromptWithheld(this);
+        }
         while (!attachments.isEmpty()) {
             evictOldestConnection(DisconnectReason.SESSION_REPLACED);
         }
@@ -121,6 +125,11 @@ final class Player {
             absence = Absence.NONE;
         } else {
             applyReplay(join, now);
+        }
+        Round round = room.getRound();
+        if (absence == Absence.NONE && round != null && round.isPromptWithheld(this)) {
+            // Without a prompt, the session can only resend a stored answer, which takes as long as a reconnect.
+            startAbsence(Absence.DISCONNECTED);
         }
         refreshPresence();
         return attachment;
@@ -212,8 +221,9 @@ final class Player {
 
     /** Returns whether a timely answer may still arrive. */
     boolean isWithinDeadline(Round round) {
+
         for (Attachment attachment : attachments) {
-            if (!attachment.away && attachment.expiredQuestion != round.getNumber()) {
+            if (!attachment.away && attachment.expiredQuestion != round.getNumber() && !round.isPromptWithheld(this)) {
                 return true;
             }
         }

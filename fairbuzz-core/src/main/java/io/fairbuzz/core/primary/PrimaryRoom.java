@@ -61,7 +61,11 @@ final class PrimaryRoom {
                             : QuestionAge.createInherited(openedAt));
         }
         for (Seat seat : committed.getSeats()) {
-            addPlayer(seat).awaitReplay();
+            Player player = addPlayer(seat);
+            if (round != null && openedAt != null) {
+                round.updatePromptWithheld(player);
+            }
+            player.awaitReplay();
         }
     }
 

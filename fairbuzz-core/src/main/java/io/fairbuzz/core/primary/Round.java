@@ -155,6 +155,21 @@ final class Round {
         }
     }
 
+    /** Call for each new session, and for each player when a primary that knows the question's age takes over. */
+    void updatePromptWithheld(Player player) {
+        Participant participant = decided.findParticipant(player.id);
+        boolean withheld =
+                !age.measured() && participant != null && participant.sessionHash() != player.getSessionHash();
+        if (decided.setPromptWithheld(player.id, withheld)) {
+            context.pipeline.proposeRecord(new LogRecord.MarkPromptWithheld(room.id, getNumber(), player.id, withheld));
+        }
+    }
+
+    boolean isPromptWithheld(Player player) {
+        Participant participant = age.measured() ? null : decided.findParticipant(player.id);
+        return participant != null && participant.promptWithheld();
+    }
+
     void recordIsolation(Player player) {
         isolationCountsByPlayer.merge(player.id, 1, Integer::sum);
     }

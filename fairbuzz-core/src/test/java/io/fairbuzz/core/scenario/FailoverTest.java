@@ -360,6 +360,34 @@ class FailoverTest {
     }
 
     @Test
+    void sessionWithoutAPromptIsNotAwaitedForTheWindowByAnyPrimary() {
+        var reloaded = reloadDuringRestart();
+        shard.advanceMillis(1000);
+        shard.restartFromSnapshot();
+        shard.advanceMillis(5100);
+        assertThat(reloaded.frames).containsExactly("welcome", "ruling 1 winner=first NO_ANSWER");
+    }
+
+    @Test
+    void sessionWithoutAPromptMayResendAStoredAnswer() {
+        var reloaded = reloadDuringRestart();
+        shard.advanceMillis(2000);
+        reloaded.sendAnswer(second.prompt, 200);
+        shard.advanceMillis(0);
+        assertThat(reloaded.frames).endsWith("receipt 200", "ruling 1 winner=second RANKED");
+    }
+
+    private TestConnection reloadDuringRestart() {
+        shard.openQuestion(1, 60_000);
+        shard.advanceMillis(300);
+        first.sendAnswer(300);
+        shard.advanceMillis(100);
+        shard.restartFromSnapshot();
+        shard.advanceMillis(300);
+        return shard.joinPlayer(shard.gatewayB, "second", "session-2");
+    }
+
+    @Test
     void uncommittedOpeningIsReportedAsUnavailable() {
         shard.commitsHeld = true;
         var reply = shard.openQuestion(1, 600);
