@@ -122,7 +122,10 @@ final class LocalNode {
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
         }
-        process.destroyForcibly().onExit().join();
+        // onExit waits by PID, which another process may have received since an earlier exit.
+        if (process.isAlive()) {
+            process.destroyForcibly().onExit().join();
+        }
     }
 
     private String getHttpUrl() {
