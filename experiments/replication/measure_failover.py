@@ -15,13 +15,15 @@ import time
 from datetime import datetime
 from pathlib import Path
 
+WARM_UP_GROUP_ID = "shard-999999999"
+
 
 def read_election_times(directory: Path, start_time: float) -> dict[str, float]:
     """Returns the milliseconds from start_time to each group's first election after it."""
     delays: dict[str, float] = {}
     for log_file in directory.glob("*/node.log"):
         for line in log_file.read_text().splitlines():
-            if " is led by this node" in line:
+            if " is led by this node" in line and WARM_UP_GROUP_ID not in line:
                 delay = 1000 * (datetime.fromisoformat(line.split()[0]).timestamp() - start_time)
                 group_id = line.split("groupId=")[1].split()[0]
                 if delay > 0:
