@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,6 +40,8 @@ final class ScratchCluster implements AutoCloseable {
 
     private static final List<String> NODE_IDS = List.of("warm-up-1", "warm-up-2", "warm-up-3");
 
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(15);
+
     private final KeyFile keys = KeyFile.generate();
     private final ClientSecurity security = ClientSecurity.fromKeys(keys);
     private final CertificateAuthority authority = CertificateAuthority.generate();
@@ -48,13 +51,22 @@ final class ScratchCluster implements AutoCloseable {
     /** Closed from first to last. All transports come last, so that no running replica reports a lost peer. */
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
-    void startNodes(Path directory) throws IOException {
+    void startNodes(Path directory) throws IOException, InterruptedException {
         cluster.addShard(SHARD, NODE_IDS);
         List<ShardHost> hosts = new ArrayList<>();
         for (String nodeId : NODE_IDS) {
             hosts.add(startNode(nodeId, directory.resolve(nodeId)));
         }
         hosts.reversed().forEach(host -> host.startReplica(SHARD, NODE_IDS));
+        // A gateway that cannot reach the primary yet would redirect its players.
+        long deadlineNanos = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+        while (hosts.stream()
+                .anyMatch(host -> Objects.requireNonNull(host.findLog(SHARD)).isRecovering())) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("the private shard did not form within " + RECOVERY_TIMEOUT.toSeconds() + " s");
+            }
+            Thread.sleep(10);
+        }
     }
 
     String getApiKey() {

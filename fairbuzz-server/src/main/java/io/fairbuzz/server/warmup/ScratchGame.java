@@ -39,6 +39,7 @@ final class ScratchGame implements AutoCloseable {
         for (Member member : cluster.getMembers()) {
             hosts.add(new ScratchConnection(member));
         }
+        List<PlayerGrant> grants = new ArrayList<>();
         for (int index = 0; index < ROOM_COUNT; index++) {
             String path = "/v1/rooms/"
                     + HostJson.decode(callApi("POST", "/v1/rooms", "{}"), CreatedRoom.class)
@@ -47,10 +48,12 @@ final class ScratchGame implements AutoCloseable {
             String body = IntStream.range(0, index == 0 ? LARGE_ROOM_SIZE : SMALL_ROOM_SIZE)
                     .mapToObj(playerIndex -> "\"p" + playerIndex + "\"")
                     .collect(Collectors.joining(",", "{\"player_ids\":[", "]}"));
-            for (PlayerGrant grant : HostJson.decode(callApi("POST", path + "/tokens", body), TokenResponse.class)
-                    .tokens()) {
-                players.add(connectPlayer(grant.token()));
-            }
+            grants.addAll(HostJson.decode(callApi("POST", path + "/tokens", body), TokenResponse.class)
+                    .tokens());
+        }
+        // Players connect last, because nothing answers their pings before the first round.
+        for (PlayerGrant grant : grants) {
+            players.add(connectPlayer(grant.token()));
         }
         for (Player player : players) {
             player.connection().readMessage(ServerMessage.Welcome.class);
