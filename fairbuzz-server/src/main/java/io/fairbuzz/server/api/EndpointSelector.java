@@ -10,20 +10,12 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the WebSocket endpoints of a room's players. Thread-safe. */
+/** Chooses the WebSocket endpoints of a room's players. Thread-safe; each call is O(replica count). */
 public final class EndpointSelector {
     /** A room up to this size stays on its primary's node, where its traffic needs no network hop. */
     static final int COLOCATED_PLAYER_COUNT = 128;
     /** Further players spread in chunks: large enough to batch, small enough to balance the nodes. */
     static final int CHUNK_PLAYER_COUNT = 64;
-
-    /**
-     * A room's further players avoid its primary's node, which needs its cores for the fan-out and for the shard's other
-     * rooms. With fewer members, each of the others would get too large a share.
-     */
-    static final int PRIMARY_EXEMPTION_ORDINAL = 10_000;
-
-    private static final int PRIMARY_EXEMPTION_MEMBER_COUNT = 8;
 
     private static final int MIN_ENDPOINT_COUNT = 3;
 
@@ -44,13 +36,6 @@ public final class EndpointSelector {
         List<Member> members = cluster.getAvailableMembers();
         if (playerOrdinal < COLOCATED_PLAYER_COUNT || members.size() < 2) {
             return addFallbacks(replicas.stream().limit(1).toList(), replicas, roomId.hashCode());
-        }
-        if (playerOrdinal >= PRIMARY_EXEMPTION_ORDINAL
-                && members.size() >= PRIMARY_EXEMPTION_MEMBER_COUNT
-                && !replicas.isEmpty()) {
-            members = members.stream()
-                    .filter(member -> !member.nodeId().equals(replicas.getFirst()))
-                    .toList();
         }
         long chunkIndex = roomId.hashCode() + (playerOrdinal - COLOCATED_PLAYER_COUNT) / CHUNK_PLAYER_COUNT;
         // Each pass over the members uses another distance, so that a failed gateway's chunks go to all the other

@@ -86,11 +86,9 @@ final class GatewayDriver implements PlayerService {
 
     @Override
     public long advanceTime(long nowMicros, long drainedUntilMicros) {
-        // In a burst only ticks flush, because each batch wakes another thread.
-        boolean inBurst = loop.getWriteScheduler().hasBacklog();
         deliverPackets(nowMicros);
         inboxBacklog.recordTurn(!inbox.isEmpty(), nowMicros);
-        if (inBurst || !inbox.isEmpty()) {
+        if (loop.getWriteScheduler().hasBacklog() || !inbox.isEmpty()) {
             busyUntilMicros = nowMicros + BUSY_MICROS;
             burstThrottle.recordBacklog(System.nanoTime());
         }
@@ -107,9 +105,7 @@ final class GatewayDriver implements PlayerService {
                 redirectPlayers();
             }
         }
-        if (!inBurst) {
-            gateway.flush();
-        }
+        gateway.flush();
         return inbox.isEmpty() ? tickIntervalMicros : 0;
     }
 

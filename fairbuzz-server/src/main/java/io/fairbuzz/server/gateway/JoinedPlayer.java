@@ -27,9 +27,6 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
     /** Counts from the answer's earliest arrival, and leaves a margin to the 500 ms in which it is owed a frame. */
     private static final long MAX_RECEIPT_DELAY_MICROS = 400_000;
 
-    /** From this size, a room's ruling frames yield to those of smaller rooms. */
-    private static final int LARGE_RANKING_SIZE = 5000;
-
     private final GatewayDriver driver;
     private final PlayerChannel channel;
     private final PlayerIdentity identity;
@@ -142,12 +139,7 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
                 outcome.rank() > 0 ? outcome.rank() : null,
                 outcome.reactionMicros() == Durations.UNKNOWN ? null : outcome.reactionMicros(),
                 outcome.refusal() == null ? null : getWireName(outcome.refusal()));
-        OutboundFrame frame = new OutboundFrame.Ruling(driver.getPrefixCache().getRulingPrefix(ruling), you);
-        if (ruling.summary().rankedCount() < LARGE_RANKING_SIZE) {
-            channel.sendFrame(frame);
-        } else {
-            channel.sendBulkFrame(frame);
-        }
+        channel.sendFrame(new OutboundFrame.Ruling(driver.getPrefixCache().getRulingPrefix(ruling), you));
     }
 
     @Override

@@ -77,14 +77,6 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter implements FrameR
         }
     }
 
-    /** Like {@link #sendFrame}, for a long fan-out that other connections' frames may overtake. */
-    void sendBulkFrame(OutboundFrame frame) {
-        if (!closing) {
-            writer.enqueueFrame(frame);
-            loop.getWriteScheduler().scheduleBulkWrite(writer);
-        }
-    }
-
     /** Writes {@code frame} behind the queued frames at once, for a caller that times the write. */
     void writeFrame(OutboundFrame frame) {
         if (!closing) {

@@ -23,7 +23,6 @@ final class WriteScheduler {
     }
 
     private final Queue<FrameWriter> urgentWriters = new ArrayDeque<>();
-    private final Queue<FrameWriter> bulkWriters = new ArrayDeque<>();
     private final Queue<DeferredWrite> deferredWrites = new PriorityQueue<>();
     private final Backlog dueWrites = new Backlog();
 
@@ -37,11 +36,6 @@ final class WriteScheduler {
         }
     }
 
-    /** Writes as soon as no urgent write is waiting. */
-    void scheduleBulkWrite(FrameWriter writer) {
-        bulkWriters.add(writer);
-    }
-
     void deferWrite(FrameWriter writer, long deadlineMicros) {
         if (writer.deferredWrite == null || deadlineMicros < writer.deferredWrite.deadlineMicros()) {
             writer.deferredWrite = new DeferredWrite(writer, deadlineMicros);
@@ -51,7 +45,7 @@ final class WriteScheduler {
 
     /** Returns whether writes are waiting, which after {@link #writeSlice} means that a burst is in progress. */
     boolean hasBacklog() {
-        return !urgentWriters.isEmpty() || !bulkWriters.isEmpty() || !deferredWrites.isEmpty();
+        return !urgentWriters.isEmpty() || !deferredWrites.isEmpty();
     }
 
     /** Writes until no write is due or the time slice ends. Returns whether it wrote. */
@@ -80,8 +74,6 @@ final class WriteScheduler {
             FrameWriter writer = urgentWriters.remove();
             writer.inUrgentQueue = false;
             writer.writeQueuedFrames();
-        } else if (!bulkWriters.isEmpty()) {
-            bulkWriters.remove().writeQueuedFrames();
         } else if (deferred != null && nextEarlyWriteMicros <= nowMicros) {
             nextEarlyWriteMicros = EARLY_WRITE_INTERVAL_MICROS
                     + Math.max(nextEarlyWriteMicros, nowMicros - EARLY_WRITE_BURST * EARLY_WRITE_INTERVAL_MICROS);

@@ -81,17 +81,6 @@ class PlacementTest {
                 .hasSize(7);
     }
 
-    @Test
-    void keepsFurtherPlayersOfAVeryLargeRoomOffItsLeader() {
-        assertThat(countValues(LongStream.range(0, 7 * 10 * EndpointSelector.CHUNK_PLAYER_COUNT)
-                        .mapToObj(index -> selector.selectEndpoints(
-                                        ApiServer.ROOM_ID, EndpointSelector.PRIMARY_EXEMPTION_ORDINAL + index)
-                                .getFirst())))
-                .hasSize(7)
-                .doesNotContainKey("ws://n1/v1/play")
-                .allSatisfy((_, count) -> assertThat(count).isEqualTo(10L * EndpointSelector.CHUNK_PLAYER_COUNT));
-    }
-
     private static <T> Map<T, Long> countValues(Stream<T> values) {
         return values.collect(Collectors.groupingBy(value -> value, Collectors.counting()));
     }
