@@ -91,7 +91,9 @@ async function runWorkload(options, { name, launcher }, directory) {
     : null;
   const target = baseline
     ? ['--cluster', baseline.manifestPath]
-    : ['--nodes', options.nodeCount, '--server-cpus', options.serverCpus, '--base-port', options.basePort];
+    : ['--nodes', options.nodeCount, '--base-port', options.basePort];
+  // This option also gives the generator one pinned event loop for each of its CPUs.
+  target.push('--server-cpus', String(options.serverCpus));
   const command = [launcher, 'load', '--workload', options.workloadPath, '--output', directory, ...target];
   const log = await open(logPath, 'w');
   const generator = spawn('taskset', ['-c', options.generatorCpus, ...command, ...options.loadArguments].map(String), {
