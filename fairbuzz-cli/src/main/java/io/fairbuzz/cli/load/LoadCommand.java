@@ -31,8 +31,9 @@ public final class LoadCommand implements Callable<Integer> {
     private static final int DEFAULT_NODE_COUNT = 3;
     private static final int MAX_THREADS_PER_WORKER = 8;
 
-    /** From this density, a burst saturates CPUs that nodes and workers share for a second or more. */
+    // From either density, a burst saturates CPUs that nodes and workers share for about a second or more.
     private static final int SATURATING_PLAYERS_PER_CPU = 3_500;
+    private static final int SATURATING_NODES_PER_CPU = 3;
 
     @Mixin
     private final WorkloadOptions options = new WorkloadOptions();
@@ -89,7 +90,7 @@ public final class LoadCommand implements Callable<Integer> {
         Report report;
         try (LocalCluster cluster = LocalCluster.start(
                 (serverCpus == null ? clusterOptions : clusterOptions.withServerCpus(serverCpus)).withWarmUp())) {
-            if (saturatesSharedCpus(output)) {
+            if (serverCpus == null && saturatesSharedCpus(playerCount, size)) {
                 System.out.println("Nodes and workers will saturate the CPUs, so the nodes run at nice value "
                         + NodePriority.NICE_VALUE);
                 for (ClusterManifest.NodeEntry node : cluster.getManifest().nodes()) {
@@ -128,10 +129,9 @@ public final class LoadCommand implements Callable<Integer> {
                 .runWorkload();
     }
 
-    private boolean saturatesSharedCpus(OutputDirectory output) {
-        int playersPerCpu = Population.countPeakPlayers(output.workload())
-                / Runtime.getRuntime().availableProcessors();
-        return serverCpus == null && playersPerCpu >= SATURATING_PLAYERS_PER_CPU;
+    private static boolean saturatesSharedCpus(int playerCount, int nodeCount) {
+        int cpuCount = Runtime.getRuntime().availableProcessors();
+        return playerCount >= SATURATING_PLAYERS_PER_CPU * cpuCount || nodeCount >= SATURATING_NODES_PER_CPU * cpuCount;
     }
 
     /** Returns the CPUs of this process that the nodes do not use. An empty list sets no affinity. */
