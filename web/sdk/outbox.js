@@ -23,6 +23,7 @@ export class Outbox {
    * @param {Answer} answer
    */
   add(answer) {
+    if (this.#answers.some((pending) => pending.question === answer.question)) return;
     this.#answers = [...this.#answers, answer].slice(-MAX_PENDING_ANSWER_COUNT);
     this.flush();
   }

@@ -156,6 +156,7 @@ export class Player {
       case 'receipt':
       case 'refusal':
         this.#outbox.acknowledge(message.question);
+        this.#store?.recordReply(message.question);
         this.#handleDecision(message);
         break;
       case 'ruling':
@@ -175,6 +176,9 @@ export class Player {
     if (this.#discoversEndpoints) this.#pool.setEndpoints([...welcome.endpoints, ...this.#configuredEndpoints]);
     if (this.#store) return;
     this.#store = new SeatStore(welcome, this.#sessionId);
+    // After a restart of the whole cluster, a new session gets no prompt that would trigger the resend.
+    const saved = this.#store.loadRound();
+    if (saved?.submission?.type === 'answer' && !saved.hasReply) this.#outbox.add(saved.submission);
     this.#emit('welcome', welcome);
   }
 

@@ -13,6 +13,7 @@ const INPUT_DISPATCH_GRACE_MS = 25;
  * @property {number} question
  * @property {number} [originEpochMs] The `Date.now()` time of a reaction of 0.
  * @property {Answer | Pass} [submission]
+ * @property {boolean} [hasReply] Whether the server has sent a receipt or refusal.
  */
 
 /**

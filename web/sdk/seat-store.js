@@ -40,6 +40,12 @@ export class SeatStore {
     if (!this.isReplaced()) this.#writeRecord(this.#sessionId, round);
   }
 
+  /** @param {number} question */
+  recordReply(question) {
+    const round = this.loadRound();
+    if (round?.question === question) this.saveRound({ ...round, hasReply: true });
+  }
+
   /** Removes this session's ID, which is stale if its welcome arrived after that of the session that replaced it. */
   releaseSession() {
     if (!this.isReplaced()) this.#writeRecord(undefined, this.loadRound());

@@ -36,6 +36,18 @@ test('a new session resends the saved answer and accepts no other until the next
   assert.equal(player.getRemainingMs(), 10_000);
 });
 
+test('a new session resends the saved answer without a prompt, until a session has its reply', (context) => {
+  const browser = new FakeBrowser(context);
+  const firstSession = browser.startRound();
+  browser.advanceTime(300);
+  firstSession.player.answer(browser.createInputEvent(), 'a');
+
+  const { socket } = browser.joinPlayer();
+  assert.deepEqual(socket.getSent('answer'), firstSession.socket.getSent('answer'));
+  socket.deliver({ type: 'receipt', question: 1, reaction_us: 300_000 });
+  assert.deepEqual(browser.joinPlayer().socket.getSent('answer'), []);
+});
+
 test('a receipt for an answer from another device closes the round', (context) => {
   const browser = new FakeBrowser(context);
   const { player, socket } = browser.startRound({ elapsed_us: 900_000, answer_window_ms: 2000 });
