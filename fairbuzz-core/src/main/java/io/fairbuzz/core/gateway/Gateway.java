@@ -69,6 +69,15 @@ public final class Gateway {
         links.values().forEach(ShardLink::markOverload);
     }
 
+    /**
+     * Call before each tick while this thread lacks CPU time. Frames may then wait in the machine's own network queues,
+     * so the {@code elapsedMicros} since the last tick do not count against any awaited player.
+     */
+    public void excuseSaturation(long elapsedMicros) {
+        long now = context.readClock();
+        context.openRooms.forEach(room -> room.excuseTime(elapsedMicros, now));
+    }
+
     /** While packets wait to be passed in, a primary's silence proves nothing, so no player is redirected for it. */
     public void setPacketsQueued(boolean queued) {
         context.hasQueuedPackets = queued;

@@ -16,6 +16,9 @@ final class GatewayRoom {
     /** A silent player is probed this long after the cutoff, so that a node outage is detected before the deadline. */
     private static final long OVERDUE_PROBE_MICROS = 250_000;
 
+    /** Limits the wait for a connected player who never responds. */
+    private static final long MAX_EXCUSED_MICROS = 10_000_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     final String roomId;
@@ -98,6 +101,17 @@ final class GatewayRoom {
             awaited.add(new Awaited(session, delivery));
         }
         scheduleCheck(delivery);
+    }
+
+    /** Postpones the deadline and the lower bound of every awaited connection. */
+    void excuseTime(long elapsedMicros, long now) {
+        for (Awaited element : awaited) {
+            PromptDelivery delivery = element.delivery();
+            long limit = Math.min(now, delivery.sentLatest + MAX_EXCUSED_MICROS);
+            if (delivery.awaited && delivery.chargedFrom < limit) {
+                delivery.chargedFrom = Math.min(limit, delivery.chargedFrom + elapsedMicros);
+            }
+        }
     }
 
     /** Awaits an expired connection again if its allowance has grown past {@code now}. */

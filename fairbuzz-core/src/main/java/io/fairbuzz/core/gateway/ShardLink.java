@@ -87,7 +87,8 @@ final class ShardLink {
         if (primary != null) {
             if (overloaded) {
                 overloaded = false;
-                outbox.add(new GatewayMessage.ReportOverload());
+                // First, because it changes how the primary treats the timeouts in this batch.
+                outbox.addFirst(new GatewayMessage.ReportOverload());
             }
             context.network.sendPacket(
                     primary, shard, new GatewayPacket.Batch(term, epoch, nextSentSequence++, outbox));

@@ -167,7 +167,8 @@ final class PrimaryRoom {
         if (collecting != null) {
             attachment.expiredQuestion = message.expired() ? message.question() : 0;
             collecting.recordAllowance(message.allowanceMicros());
-            if (message.expired() && message.silent()) {
+            // For an away connection, the wait for a delayed join began when it went away.
+            if (message.expired() && message.silent() && !attachment.away) {
                 attachment.player.awaitDelayedJoin();
             }
             collecting.refreshAwaited(attachment.player);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** An outage is subtracted from a player's delay, but the rest of the question's age still counts. */
@@ -107,6 +108,34 @@ class LostTimeTest {
         assertThat(other.frames).endsWith("prompt 1");
         overloadGateway(1_100);
         assertThat(other.frames).endsWith("ruling 1 winner=null NO_ANSWER");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4500, receipt 200", "14000, refusal LATE"})
+    void gatewaySaturationIsExcusedForUpToTenSeconds(int durationMillis, String expectedReply) {
+        shard.openQuestion(1, 600);
+        other.session.onPass(1, shard.now, shard.now);
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            shard.advanceMillis(100);
+            shard.gatewayA.core.excuseSaturation(100_000);
+        }
+        player.sendAnswer(200);
+        shard.advanceMillis(100);
+        assertThat(player.frames).contains(expectedReply);
+    }
+
+    @Test
+    void overloadDoesNotRestartTheWaitForAPlayerWhoIsAway() {
+        player.silent = true;
+        shard.advanceMillis(15_000);
+        shard.openQuestion(1, 600);
+        for (int step = 0; step < 25; step++) {
+            overloadGateway(100);
+            shard.gatewayB.core.excuseSaturation(100_000);
+        }
+        other.sendAnswer(200);
+        overloadGateway(100);
+        assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
     }
 
     private void overloadGateway(int durationMillis) {

@@ -93,6 +93,9 @@ final class GatewayDriver implements PlayerService {
             burstThrottle.recordBacklog(System.nanoTime());
         }
         if (nowMicros - tickedAtMicros >= MIN_TICK_INTERVAL_MICROS) {
+            if (loop.isSaturated() || inboxBacklog.isOverloaded(nowMicros)) {
+                gateway.excuseSaturation(nowMicros - tickedAtMicros);
+            }
             tickedAtMicros = nowMicros;
             if (loop.isOverloaded(nowMicros) || inboxBacklog.isOverloaded(nowMicros)) {
                 gateway.reportOverload();
