@@ -73,9 +73,9 @@ public final class Gateway {
      * Call before each tick while this thread lacks CPU time. Frames may then wait in the machine's own network queues,
      * so the {@code elapsedMicros} since the last tick do not count against any awaited player.
      */
-    public void excuseSaturation(long elapsedMicros) {
+    public void creditSaturation(long elapsedMicros) {
         long now = context.readClock();
-        context.openRooms.forEach(room -> room.excuseTime(elapsedMicros, now));
+        context.openRooms.forEach(room -> room.creditTime(elapsedMicros, now));
     }
 
     /** While packets wait to be passed in, a primary's silence proves nothing, so no player is redirected for it. */

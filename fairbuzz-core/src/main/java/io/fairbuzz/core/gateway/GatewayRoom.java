@@ -17,7 +17,7 @@ final class GatewayRoom {
     private static final long OVERDUE_PROBE_MICROS = 250_000;
 
     /** Limits the wait for a connected player who never responds. */
-    private static final long MAX_EXCUSED_MICROS = 10_000_000;
+    private static final long MAX_CREDITED_MICROS = 10_000_000;
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -104,10 +104,10 @@ final class GatewayRoom {
     }
 
     /** Postpones the deadline and the lower bound of every awaited connection. */
-    void excuseTime(long elapsedMicros, long now) {
+    void creditTime(long elapsedMicros, long now) {
         for (Awaited element : awaited) {
             PromptDelivery delivery = element.delivery();
-            long limit = Math.min(now, delivery.sentLatest + MAX_EXCUSED_MICROS);
+            long limit = Math.min(now, delivery.sentLatest + MAX_CREDITED_MICROS);
             if (delivery.awaited && delivery.chargedFrom < limit) {
                 delivery.chargedFrom = Math.min(limit, delivery.chargedFrom + elapsedMicros);
             }

@@ -117,7 +117,7 @@ class LostTimeTest {
         other.session.onPass(1, shard.now, shard.now);
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
             shard.advanceMillis(100);
-            shard.gatewayA.core.excuseSaturation(100_000);
+            shard.gatewayA.core.creditSaturation(100_000);
         }
         player.sendAnswer(200);
         shard.advanceMillis(100);
@@ -131,7 +131,7 @@ class LostTimeTest {
         shard.openQuestion(1, 600);
         for (int step = 0; step < 25; step++) {
             overloadGateway(100);
-            shard.gatewayB.core.excuseSaturation(100_000);
+            shard.gatewayB.core.creditSaturation(100_000);
         }
         other.sendAnswer(200);
         overloadGateway(100);

@@ -94,7 +94,7 @@ final class GatewayDriver implements PlayerService {
         }
         if (nowMicros - tickedAtMicros >= MIN_TICK_INTERVAL_MICROS) {
             if (loop.isSaturated() || inboxBacklog.isOverloaded(nowMicros)) {
-                gateway.excuseSaturation(nowMicros - tickedAtMicros);
+                gateway.creditSaturation(nowMicros - tickedAtMicros);
             }
             tickedAtMicros = nowMicros;
             if (loop.isOverloaded(nowMicros) || inboxBacklog.isOverloaded(nowMicros)) {
