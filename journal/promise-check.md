@@ -38,14 +38,27 @@ No run of an unmodified build changed or lost a ruling, misordered a ranking or 
 | 1 | A player who left, and returned after another question, got no ruling with the welcome | Only the room's last ruling was considered | Fixed |
 | 2 | With 5 players, client partitions lost 18 of 119 honest answers | Isolation needed 4 silent connections | It needs 2: 0 of 102 on the same seed. One connection is undecidable |
 | 3 | 900 ms client partitions of a busy node lost 2 of 8,867 | An outage under 1 s counted as link delay | Credited now. A nearly idle node still needs 2.5 s: 1 of 27,800 in 160 partitions |
-| 4 | Rulings took 131 s and 148 s for a 45 s window | A session that starts around a full restart gets no prompt but is awaited, and later failovers restart its window | Open. It delays a ruling and never changes it |
+| 4 | Rulings took 131 s and 148 s for a 45 s window | A session that starts around a full restart gets no prompt but is awaited, and later failovers restart its window | Fixed; see below |
 | 5 | The frame owed within 500 ms took 586 ms on a saturated machine | The timers left 20 ms of slack | The ping is due 100 ms earlier |
 | 6 | After a 9 s pause of all nodes, 117 connections of conforming clients got 4004 | Joins on abandoned sockets were read late and counted as a fourth connection | The code is 4002 |
 
 The obvious fix for 4, not to await such a session, is wrong: the browser SDK resends an unconfirmed answer after a reload,
-and a session that got its prompt before the restart looks the same. A safe fix must stop the window from restarting.
+and a session that got its prompt before the restart looks the same. The primary does know when it seats a session
+while the question's age is unknown. It now logs that, and awaits such a session only as long as a reconnect.
 
-## Last batch
+A second review, by another model that wrote no product code, read the core for ways to gain time and wrote a probe for each.
+In all of 7 to 11, a report of 5 µs was accepted, or its delay understated, seconds after the prompt.
+
+| | Failure | Cause | Outcome |
+|---|---|---|---|
+| 7 | A reconnect after a 300 ms pause or a crash of the primary reset the lower bound | Any interruption credited the whole age | Only lost time is credited |
+| 8 | One player reset it with two silent connections to an idle node | The isolation detector counted connections | It counts players. Two who collude still can |
+| 9 | 1,823 joins in 8.1 s were charged as 3.9 s | Each join's latency was credited, and carried over to the next | Three carry over in each question |
+| 10 | Twenty joins multiplied one 300 ms pause | The same | The same |
+| 11 | A second connection reset the bound at each change of primary | Its replay was not trusted at all | It is trusted up to the detection delay |
+| 12 | With windows of 20 to 120 s and 34 faults, seven rulings took 97 to 181 s | Failure 4, also after a `stale_majority` | Fixed with 4 |
+
+## The batch that found failure 4 again
 
 Commit 4143585, seeds 500 to 509, 2 to 1,200 players, 3 to 5 nodes, 170 faults, two runs on each 8-core machine. Nine runs
 passed all 58 checks. Seed 501 (1,200 players) failed `every_question_is_ruled` through failure 4: two rulings took 125 s
@@ -68,6 +81,18 @@ third is a documented gap in P5.
 - **Probes.** One expected `offset=2^31-1` and another question 2^32+1 to be well-formed; a clear error is as good. A
   third assumed an order among concurrent joins.
 
+The second review tightened the first and third, and replaced three checks that depended on the machine. The author of the
+core reviewed the replacements.
+
+| Check | Weakness | Now |
+|---|---|---|
+| Delay estimates | A fixed 600 ms limit needed a filter, which left no sample in a short run | Each frame records the checker's own lag. The limit is the documented formula at that connection's slowest round trip, under 100 ms on a quiet machine |
+| Undetectable outages | Any loss during one was excused, even if the outage fit the allowance | Only a loss that its length explains |
+| `unverified_round_trip` | The flag excused any impossible time, so a server that set it always would pass | It needs a failover |
+| The lower bound's probe | It slept for 4 s, but the service rightly credits its own stalls | It waits for 4 s in which the room responds |
+| `frame_after_answer` | 567 ms when the machine stopped a node for 0.5 s | It subtracts the kernel's run queue time. The node's own pause metric would also have excused a blocked event loop |
+| `close_codes` | A checker that stalled for 7 s sent 935 joins after the 10 s timeout, or never | 4004 passes only with that evidence |
+
 ## Review of two test changes
 
 - **Random disk losses stay on one unrecovered node: accepted.** Two lost disks of three are outside P1's assumption. The
@@ -76,3 +101,12 @@ third is a documented gap in P5.
 - **The generator's lag counts as injected delay: right in its attribution, but not as strict.** The lag is an upper bound,
   it excuses from 1,000 ms although the server owes 1,200 ms or more, and it removed those answers from `wrong_winners`,
   all in a run that then passed. Now `refused_after_generator_lag` above 0 fails the run as inconclusive: accepted.
+
+## Review of the load test's changes
+
+| Change | As strict as before? | Now |
+|---|---|---|
+| A player who leaves while reconnecting is owed nothing | No: the excuse had no end, so it hid a player whom the service kept out | It ends once the room has ruled a later question |
+| Players hedge later while their worker's reads lag | For rulings, yes. It spared the server load without a trace in the report | `postponed_hedges` above 0 invalidates the latencies |
+| `generator_lag_ms` omits `displayed` | For service lag, yes. A late `displayed` raises the allowance, which makes `eligible_refused` easier to meet | The report warns above 10 ms |
+| Random faults moved from 4 shared cores to 6 for the nodes and 2 for the generator | Separating the generator is right, but the nodes also gained 2 cores | Repeated on 9504304 with 4 busy cores for all nodes: seed 1 on 3 nodes, and seeds 4 and 5 on 5 nodes, passed with 569,845 answers |
