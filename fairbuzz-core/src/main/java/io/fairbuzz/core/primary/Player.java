@@ -66,6 +66,9 @@ final class Player {
     /** Service time. */
     private long absentSince;
 
+    /** Whether the absence began with the timeout of a connection that is still attached. */
+    private boolean connectionTimedOut;
+
     Player(PrimaryContext context, PrimaryRoom room, Seat seat) {
         this.context = context;
         this.room = room;
@@ -126,13 +129,18 @@ final class Player {
         } else {
             applyReplay(join, now);
         }
-        Round round = room.getRound();
-        if (absence == Absence.NONE && round != null && round.isPromptWithheld(this)) {
-            // Without a prompt, the session can only resend a stored answer, which takes as long as a reconnect.
-            startAbsence(Absence.DISCONNECTED);
-        }
         refreshPresence();
         return attachment;
+    }
+
+    void markWelcomed(Attachment attachment) {
+        attachment.welcomed = true;
+        Round round = room.getRound();
+        if (absence == Absence.NONE && !attachment.away && round != null && round.isPromptWithheld(this)) {
+            // Without a prompt, the session can only resend a stored answer, which takes as long as a reconnect.
+            startAbsence(Absence.DISCONNECTED);
+            refreshPresence();
+        }
     }
 
     void detachConnection(Attachment attachment, GatewayMessage.Detach detach) {
@@ -164,6 +172,7 @@ final class Player {
     void awaitDelayedJoin() {
         if (absence == Absence.NONE && context.outages.isOverloaded(context.readClock())) {
             startAbsence(Absence.DISCONNECTED);
+            connectionTimedOut = true;
             refreshPresence();
         }
     }
@@ -199,18 +208,16 @@ final class Player {
         if (awaited && absence == Absence.DISCONNECTED) {
             room.refreshAwaited(this);
         }
-        long maxLinkDelayMicros = room.settings.maxLinkDelayMicros();
+
         long timeoutMicros = absence == Absence.GATEWAY_LOST
                 ? LinkTimeouts.getReconnectGraceMicros(room.settings)
-                : maxLinkDelayMicros;
-        boolean joinsRecovered =
-                now - context.outages.getDisturbedAt() > LinkTimeouts.MAX_RETRY_DELAY_MICROS + maxLinkDelayMicros;
-        return context.serviceClock.getServiceTime() - absentSince
-                > (joinsRecovered ? timeoutMicros : MAX_ABSENCE_MICROS);
+                : room.settings.maxLinkDelayMicros();
+        long absentMicros = context.serviceClock.getServiceTime() - absentSince;
+        return absentMicros > timeoutMicros && (absentMicros > MAX_ABSENCE_MICROS || !mayHaveDelayedJoin(now));
     }
 
     void endReconnectWait() {
-        if (attachments.stream().anyMatch(attachment -> !attachment.away)) {
+        if (hasLiveConnection()) {
             long now = context.readClock();
             creditOutage(now);
             chargedTime.endOutage(now);
@@ -223,7 +230,9 @@ final class Player {
     boolean isWithinDeadline(Round round) {
 
         for (Attachment attachment : attachments) {
-            if (!attachment.away && attachment.expiredQuestion != round.getNumber() && !round.isPromptWithheld(this)) {
+            if (!attachment.away
+                    && attachment.expiredQuestion != round.getNumber()
+                    && !(attachment.welcomed && round.isPromptWithheld(this))) {
                 return true;
             }
         }
@@ -259,6 +268,16 @@ final class Player {
         room.removePlayer(this);
     }
 
+    private boolean mayHaveDelayedJoin(long now) {
+        return now - context.outages.getDisturbedAt()
+                        <= LinkTimeouts.MAX_RETRY_DELAY_MICROS + room.settings.maxLinkDelayMicros()
+                && (connectionTimedOut || !hasLiveConnection());
+    }
+
+    private boolean hasLiveConnection() {
+        return attachments.stream().anyMatch(attachment -> !attachment.away);
+    }
+
     private void creditOutage(long now) {
         if (absence == Absence.GATEWAY_LOST || chargedTime.isInOutage(now)) {
             chargedTime.creditOutage(room.getRound(), now);
@@ -285,6 +304,7 @@ final class Player {
 
     private void startAbsence(Absence kind) {
         absence = kind;
+        connectionTimedOut = false;
         absentSince = context.serviceClock.getServiceTime();
     }
 

@@ -195,7 +195,7 @@ final class PrimaryRoom {
             // The older connections get the message first, as in a fan-out without steps, and this one gets it once.
             fanOut.sendNow(player);
         }
-        attachment.welcomed = true;
+        player.markWelcomed(attachment);
         attachment.link.sendMessage(new PrimaryMessage.Welcome(attachment.handle, settings));
 
         Archive archive = context.state.getArchive();

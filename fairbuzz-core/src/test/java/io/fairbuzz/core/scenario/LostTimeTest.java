@@ -138,6 +138,18 @@ class LostTimeTest {
         assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
     }
 
+    @Test
+    void outagesDoNotExtendTheGraceOfAConnectedPlayer() {
+        shard.joinPlayer(shard.gatewayB, "player");
+        shard.openQuestion(1, 600);
+        other.session.onPass(1, shard.now, shard.now);
+        shard.failOver();
+
+        overloadGateway(6600);
+
+        assertThat(other.frames).endsWith("ruling 1 winner=null NO_ANSWER");
+    }
+
     private void overloadGateway(int durationMillis) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
             shard.gatewayB.core.reportOverload();
