@@ -66,6 +66,9 @@ An independent review then found three ways to gain time without any fault, or f
 | 1,823 joins in 8 s, each credited with its own latency | 4.2 s | Only three ended connections lower the charge |
 | A second connection during a leader change | A full reset | The replay's prompt age is kept, less 5 s |
 
+The first version extended every reconnect wait until the shard had been undisturbed for 5 s. With a fault every 10 s, rooms
+with 1 s windows then took up to 80 s, waiting for connected players. A player with a live connection now gets no extension.
+
 Considered and rejected: treating a node as congested when a large share of its connections is overdue. Dead connections
 after a mass handoff look the same, and delay beyond `max_link_delay_ms` in the network is refused by the protocol anyway.
 

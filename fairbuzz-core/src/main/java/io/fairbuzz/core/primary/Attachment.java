@@ -13,9 +13,6 @@ final class Attachment {
     /** Whether the welcome has been sent, after which the connection gets every prompt and ruling. */
     boolean welcomed;
 
-    /** Whether the connection had joined before its link opened. */
-    boolean replayed;
-
     boolean away;
 
     /** The question whose deadline has passed on this connection, or 0. */
