@@ -61,3 +61,18 @@ missing. The p99 service lag was 115 s, against 3.3 s for 250,000 players on 32 
 
 The run says little about the service alone. A valid one needs about 3,000 players for each load machine. It does show
 that reconnections sustain an overload once it has begun.
+
+After the changes in [overload.md](overload.md), we played the same density at 1/21 of the size: 46,875 players on 6
+servers, for 5 rounds.
+
+| Load machines | History | Service lag p50 / p99, ms |
+|---|---|---|
+| 4 | Inconclusive: 4 answers refused after generator lag | 294 / 1,147 |
+| 5, with backdated prompts and a newer server | Passed | 164 / 1,027 |
+
+The 244 machines for the full size could not be started, so the million-player run was not repeated.
+
+## 100 nodes on one machine, checked
+
+With 50,000 players and 5 rounds, the nodes' threads delayed the 7 workers by 0.9 s at p99, and 2 answers were refused
+after that lag. With the nodes at nice value 10 the lag was 0.25 s, and the run passed.

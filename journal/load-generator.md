@@ -41,3 +41,15 @@ poll, and it reported 43 s. A datagram that the loop sends to itself now marks a
 - A stalled generator makes the server refuse answers as `late`, correctly. The first fix excused those answers and let
   the run pass. Review rejected that, because a server bug could hide behind it. They are now counted apart, and the
   run fails as inconclusive.
+
+## Under overload
+
+We expected a profile to show waste in Java. It showed system calls: 40% of a loop's time in `send`, 13% in epoll and
+3% in `recv`, with nothing in Java above the timer heap's 6%. So the changes reorder work more than they save it.
+
+| Change | Effect |
+|---|---|
+| C2 compiles untaken branches too (`-XX:PerMethodTrapLimit=0`) | With 6,000 players on one loop, generator lag p99 fell from 49 and 31 ms to 5 and 8 ms. The loop uses about 6% more CPU, and the p99 bound on its read lag rose from 32 and 30 ms to 47 and 109 ms |
+| Distant timers wait in buckets | The heap's share of the profile went from 6% to about 5% |
+| Pongs wait behind reads, and a deferred frame shares the next write | Not measured by itself |
+| A late-read prompt's injected delay starts at the kernel's receive time | Not measured by itself. A player in a 900 ms handoff has the least margin, and now absorbs the most lag |

@@ -23,7 +23,7 @@ It does not remove what rows 4 and 5 showed. In a sustained reconnect storm, wit
 connection limits, rooms closed without players who were still trying to rejoin. We did not separate the server's share
 of that from the generator's.
 
-Not tried: a lower CPU priority for the nodes than for the workers.
+[overload.md](overload.md) separates them, and has the runs that pass.
 
 ## 70,000 joins in 10 s
 
