@@ -40,3 +40,19 @@ with six replicas in `experiments/replication/run`, as the median and range of s
 
 In a real node with four replicas, the Raft and transport threads then used 1.7 to 1.8%. Suspending the heartbeats of
 idle groups would remove most of that, but a silent leader would then be noticed only when a question opens.
+
+Whole nodes still missed the target of 3%. Five idle nodes of each variant ran side by side on a busy 32-core VM, sized
+for two cores, and were measured for 90 s from 200 s after their start. Each column is one run, in percent of a core:
+
+| Variant | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| ce86376 | 2.52 | 3.27 | 2.65 | 2.62 | 2.69 |
+| No keepalive after a response, and the pause detector on the heartbeats' timer | 2.43 | 3.00 | 2.44 | | |
+| **That, and four heartbeats for each timeout instead of five** | | | 2.14 | 2.26 | 2.22 |
+
+By thread, the keepalives saved 0.1 to 0.2 and the pause detector 0.1. Nodes used 286 to 348 MB, the committed heap
+included. What remains is the transport thread (0.6), the Raft threads (0.6) and ZGC's director (0.4), whose rate is fixed.
+
+A leader may now pause for 572 ms without an election, not 610 ms. `measure_failover.py` on the first and last variant,
+side by side, showed no election for pauses of 200 and 500 ms in either. The medians were 745 and 766 ms for a silent
+leader (maximum 841 and 1,048 ms), and 256 and 206 ms for a killed one (530 and 565 ms).

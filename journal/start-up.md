@@ -41,3 +41,14 @@ burst. Nobody vanished, so no room waited for the whole grace. Two alternating r
 The 9.1 s run showed a cause of slow rejoins. One cold node had fewer than 100 connections after 1.2 s, so it began its
 warm-up, and spent 3.4 s starting three private nodes while its players reconnected. A node that leads shards with 100
 seats when its port opens now skips the warm-up.
+
+With that change (fe44cfd), on a quieter machine, no node warmed up:
+
+| Variant | Ports open after | Ruling wait in that round: median | Maximum |
+|---|---|---|---|
+| ce86376 | 3.2 s | 5.5 s | 7.1 s |
+| fe44cfd | 2.9 s, 3.3 s | 4.9 s, 5.6 s | 6.5 s, 6.9 s |
+| That and a class archive | 2.2 s, 2.8 s | 4.0 s, 5.4 s | 5.6 s, 7.4 s |
+
+So the gain without an archive is about the size of the noise. After the ports open, the median player still waits 2 s.
+We did not divide that among the clients' backoff of up to 1 s, the cold join path and each room's slowest link.
