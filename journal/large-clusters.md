@@ -20,7 +20,8 @@ election timeout had 3 extra elections with 10,000 players. That became the dens
 
 The defaults miss the idle target of 3%: ten nodes used 2.5% to 4.3%. On one of them the transport thread took 1.4%, the
 Raft threads 0.9%, and ZGC's director thread, which wakes 100 times a second, 0.65%. Slower Raft heartbeats or another
-collector would close the gap, at the price of failover time or pauses.
+collector would close the gap, at the price of failover time or pauses. [raft-failover.md](raft-failover.md) has a later
+gain of 17%.
 
 ## A wrong guess about memory
 
