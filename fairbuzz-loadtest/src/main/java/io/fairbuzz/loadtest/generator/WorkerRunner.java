@@ -72,6 +72,9 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
                         + options.workerIndex() + " joined within " + JOIN_TIMEOUT_SECONDS + " s");
             }
             WarmUp.waitUntilCompilerIsIdle();
+            if (!options.loopCpus().isEmpty()) {
+                CompilerThreads.lowerPriority();
+            }
             statusSender.run();
             sender.accept(new WorkerMessage.PhaseEnd(Phase.JOIN));
             long startAt = Long.parseLong(input.take());
