@@ -36,9 +36,6 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     private static final long JOIN_SLICE_MICROS = 1_000;
 
-    /** The joins of one batch share a packet to the primary, and find their code in the CPU's caches. */
-    private static final long JOIN_BATCH_INTERVAL_MICROS = 20_000;
-
     /** A join backlog is an overload after this long, and a refused connection for this long. */
     private static final long OVERLOAD_MICROS = 500_000;
 
@@ -56,7 +53,6 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     private @Nullable Future<?> tick;
     private long tickIntervalMicros;
     private long joinBacklogSinceMicros;
-    private long nextJoinBatchMicros = Long.MIN_VALUE;
 
     /** A leaky bucket of socket events, as the time at which it will be empty. */
     private long eventBucketEmptyMicros = Long.MIN_VALUE;
@@ -147,14 +143,17 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
             while (!dueTimeouts.isEmpty() && dueTimeouts.getFirst().deadlineMicros() < drainedUntilMicros) {
                 dueTimeouts.removeFirst().action().run();
             }
-            boolean hasDueJoins = runJoinSlice();
+            long joinDeadlineMicros = getNowMicros() + JOIN_SLICE_MICROS;
+            while (!pendingJoins.isEmpty() && getNowMicros() < joinDeadlineMicros) {
+                pendingJoins.removeFirst().run();
+            }
             long intervalMicros = service == null ? 0 : service.advanceTime(getNowMicros(), drainedUntilMicros);
             if (intervalMicros > 0 && intervalMicros != tickIntervalMicros && !isShuttingDown()) {
                 restartTick(intervalMicros);
             }
             // A write may notify the service, which needs another iteration to act on it.
             boolean hasWritten = writeScheduler.writeSlice();
-            boolean idle = intervalMicros > 0 && !hasWritten && dueTimeouts.isEmpty() && !hasDueJoins;
+            boolean idle = intervalMicros > 0 && !hasWritten && dueTimeouts.isEmpty() && pendingJoins.isEmpty();
             if (idle && (writeScheduler.hasBacklog() || isEventRateHigh()) && !hasTasks()) {
                 LockSupport.parkNanos(BURST_POLL_INTERVAL_NANOS);
             }
@@ -167,22 +166,6 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
             FatalError.halt("a client event loop failed", failure);
             throw failure;
         }
-    }
-
-    /** Returns whether due joins remain. */
-    private boolean runJoinSlice() {
-        long startMicros = getNowMicros();
-        if (pendingJoins.isEmpty() || startMicros < nextJoinBatchMicros) {
-            return false;
-        }
-        while (!pendingJoins.isEmpty()) {
-            if (getNowMicros() - startMicros >= JOIN_SLICE_MICROS) {
-                return true;
-            }
-            pendingJoins.removeFirst().run();
-        }
-        nextJoinBatchMicros = startMicros + JOIN_BATCH_INTERVAL_MICROS;
-        return false;
     }
 
     private void recordEvents(int eventCount) {
