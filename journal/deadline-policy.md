@@ -74,11 +74,13 @@ keeps the allowance at the cap for 19 s, and the 100 ms ripples of the link that
 | The same, for everybody who was silent for under 12 s | 0.340% | 624 | 497 |
 | 3 rises of 25 ms in 16 probes give the cap; a prompt restarts the away timeout | 0.352% | 236 | 220 |
 | **3 rises of 25 ms in 16 probes give the cap and a 12 s away timeout (chosen)** | **0.343%** | **289** | **222** |
+| The same, without rises over 300 ms | 0.346% | 274 | 220 |
 | Oracle | 0.336% | 101 | 158 |
 
-The thresholds were picked from 17 settings on that one population. Over all ten, the rule removes four fifths of the
+The thresholds were picked from 20 settings on that one population. Over all ten, the rule removes four fifths of the
 avoidable refusals, and raises the mean wait on the traces from 204 to 288 ms; the median stays. Rooms pay when a player on an
-unstable link vanishes. All populations share one rural trace, which holds every refusal, so other networks may differ.
+unstable link vanishes, which in a room of 100,000 happens in most rounds: that is the probable cause of the mean wait on
+`single_room_100k` rising from 0.6 s to between 1.2 and 2.0 s. All populations share one rural trace, which holds every refusal, so other networks may differ.
 
 ## Probe rate
 
