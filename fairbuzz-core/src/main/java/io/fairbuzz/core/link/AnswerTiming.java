@@ -36,6 +36,20 @@ public record AnswerTiming(
                 unexplainedDelay);
     }
 
+    /** Subtracts time that was lost before a rejoin. */
+    public AnswerTiming withCredit(long creditMicros) {
+        return (!reconnected || creditMicros == 0)
+                ? this
+                : new AnswerTiming(
+                        maxRoundTripMicros,
+                        Math.max(0, minRoundTripMicros - creditMicros),
+                        predictedDelayMicros,
+                        allowanceMicros,
+                        pauseMicros + creditMicros,
+                        Math.max(0, unexplainedMicros - creditMicros),
+                        true);
+    }
+
     public static AnswerTiming read(BinaryReader reader) {
         return new AnswerTiming(
                 reader.readLong(),

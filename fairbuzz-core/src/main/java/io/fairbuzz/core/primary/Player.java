@@ -69,6 +69,9 @@ final class Player {
     /** Whether the absence began with the timeout of a connection that is still attached. */
     private boolean connectionTimedOut;
 
+    /** Until then, a connection from before this term may exist that no gateway has replayed yet. */
+    private long replayExpectedUntil = Long.MIN_VALUE;
+
     Player(PrimaryContext context, PrimaryRoom room, Seat seat) {
         this.context = context;
         this.room = room;
@@ -90,7 +93,9 @@ final class Player {
     /** Starts the grace of a player whose connections a new primary does not know yet. */
     void awaitReplay() {
         if (!away) {
-            chargedTime.startOutage(Long.MIN_VALUE, context.readClock());
+            long now = context.readClock();
+            replayExpectedUntil = now + LinkTimeouts.getReconnectGraceMicros(room.settings);
+            chargedTime.startOutage(Long.MIN_VALUE, now);
             startAbsence(Absence.GATEWAY_LOST);
         }
         refreshPresence();
@@ -112,12 +117,12 @@ final class Player {
         if (attachments.size() == MAX_CONNECTION_COUNT) {
             evictOldestConnection(DisconnectReason.TOO_MANY_CONNECTIONS);
         }
-        Attachment attachment = new Attachment(link, join.handle(), this);
+        long now = context.readClock();
+        Attachment attachment = new Attachment(link, join.handle(), this, now);
         attachment.away = join.away();
         attachments.add(attachment);
         link.attachments.put(join.handle(), attachment);
 
-        long now = context.readClock();
         if (!join.welcomed()) {
             if (absence == Absence.GATEWAY_LOST && chargedTime.isAwaitingReturn()) {
                 context.outages.recordRecovery(now);
@@ -191,6 +196,13 @@ final class Player {
         if (round != null) {
             round.recordIsolation(this);
         }
+        long now = context.readClock();
+        if (!chargedTime.isInOutage(now)) {
+            // The client may have noticed the outage first.
+            for (Attachment attachment : attachments) {
+                attachment.lateCreditMicros = Math.max(0, attachment.attachedAt - (now - MAX_DETECTION_DELAY_MICROS));
+            }
+        }
         startGrace();
     }
 
@@ -245,12 +257,23 @@ final class Player {
         };
     }
 
+    /** Also clears a hedged mark whose reason has expired. */
+    void refreshForNewQuestion() {
+        if (hedged) {
+            refreshPresence();
+        } else {
+            room.refreshAwaited(this);
+        }
+    }
+
     void refreshPresence() {
         boolean nowAway = absence == Absence.NONE;
         for (Attachment attachment : attachments) {
             nowAway &= attachment.away;
         }
-        boolean nowHedged = attachments.size() > 1 || (hedged && absence != Absence.NONE);
+        boolean nowHedged = attachments.size() > 1
+                || (hedged && absence != Absence.NONE)
+                || (!attachments.isEmpty() && context.readClock() < replayExpectedUntil);
         if (away != nowAway || hedged != nowHedged) {
             away = nowAway;
             hedged = nowHedged;
@@ -285,6 +308,7 @@ final class Player {
     }
 
     private void applyReplay(GatewayMessage.Join join, long now) {
+        replayExpectedUntil = Long.MIN_VALUE;
         Round round = room.getRound();
         if (round != null) {
             PromptAge promptAge = join.promptAge();

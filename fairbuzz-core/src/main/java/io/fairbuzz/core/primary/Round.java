@@ -123,7 +123,7 @@ final class Round {
             return;
         }
         lastResponseAt = context.readClock();
-        JudgedAnswer judged = judgeAnswer(player, participant, message, lastResponseAt - message.heldMicros());
+        JudgedAnswer judged = judgeAnswer(attachment, participant, message, lastResponseAt - message.heldMicros());
         long previousCutoffMicros = decided.getCutoffMicros();
         player.answerIndex = decided.getAnswerCount();
         lastAnswerAt = lastResponseAt;
@@ -225,13 +225,16 @@ final class Round {
 
     /** {@code arrivedLatest} is on the primary's clock. */
     private JudgedAnswer judgeAnswer(
-            Player player, @Nullable Participant participant, GatewayMessage.SubmitAnswer message, long arrivedLatest) {
-        AnswerTiming timing = message.timing();
+            Attachment attachment,
+            @Nullable Participant participant,
+            GatewayMessage.SubmitAnswer message,
+            long arrivedLatest) {
+        AnswerTiming timing = message.timing().withCredit(attachment.lateCreditMicros);
         AnswerEvidence evidence = timing.toEvidence(
                 age.getMaxMicros(arrivedLatest),
                 age.getMinMicros(arrivedLatest),
                 wasInterrupted(),
-                player.delayBucket.chargeAnswer(timing.unexplainedMicros()));
+                attachment.player.delayBucket.chargeAnswer(timing.unexplainedMicros()));
         RefusalReason refusal = participant == null
                 ? RefusalReason.NOT_ELIGIBLE
                 : RefusalReason.findParticipationRefusal(participant.eligible(), participant.passed());
@@ -296,7 +299,7 @@ final class Round {
     }
 
     private void addPromptRecipients(Player player, FanOut<PrimaryMessage.PromptRecipient> fanOut) {
-        refreshAwaited(player);
+        player.refreshForNewQuestion();
         // The opening fixed both fields that are read here, so they are committed.
         Participant participant = decided.findParticipant(player.id);
         for (Attachment attachment : player.attachments) {

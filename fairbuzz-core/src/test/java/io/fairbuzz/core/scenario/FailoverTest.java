@@ -388,6 +388,41 @@ class FailoverTest {
     }
 
     @Test
+    void isolationDetectedAfterThePlayerHasMovedIsStillCredited() {
+        var other = shard.joinPlayer(shard.gatewayA, "other");
+        first.silent = true;
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(2500);
+        other.silent = true;
+        shard.advanceMillis(700);
+        var hedge = shard.joinPlayer(shard.gatewayB, "first");
+        shard.advanceMillis(2000);
+        hedge.sendAnswer(2000);
+        shard.advanceMillis(100);
+        assertThat(hedge.frames).endsWith("receipt 2000");
+    }
+
+    @Test
+    void joinBetweenTwoFailoversOutlivesTheReplayOfItsDeadPredecessor() {
+        first.silent = true;
+        shard.gatewayA.partitioned = true;
+        shard.failOver();
+        shard.advanceMillis(100);
+        shard.joinPlayer(shard.gatewayB, "first");
+        shard.gatewayB.paused = true;
+        shard.gatewayA.partitioned = false;
+        shard.failOver();
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(700);
+        shard.joinPlayer(shard.gatewayA, "second").sendAnswer(300);
+        shard.advanceMillis(3000);
+
+        var returned = shard.joinPlayer(shard.gatewayA, "first");
+
+        assertThat(returned.frames).containsExactly("welcome", "prompt 1");
+    }
+
+    @Test
     void uncommittedOpeningIsReportedAsUnavailable() {
         shard.commitsHeld = true;
         var reply = shard.openQuestion(1, 600);
