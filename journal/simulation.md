@@ -32,6 +32,8 @@ failed seed therefore says little, and fixes get scenario tests.
 | P7 | A grace left over from a lost hedge cut a later reconnect short | A disconnect starts a new wait |
 | P5, P7 | The Java client tried its third endpoint after the grace, never retried an endpoint with a dead connection, and closed its hedges on a ruling from a node that had just failed | All three changed |
 | P5 | A 5 s delay before replacing a connection, added against overload, outlasted the grace | It counts from the longest-dead connection |
+| P5 | A client left a cut-off node before that node detected its isolation, so the rejoin was charged with the outage | The report also credits connections that joined just before it |
+| P5 | A player rejoined between two failovers, before their dead connection was replayed. The next primary saw only the dead one | Such a seat counts as hedged |
 
 The model had one bug of its own that looked like a liveness failure: it never repeated a lost acknowledgement.
 
@@ -45,6 +47,12 @@ so it was narrowed. Three conditions were later widened:
 - The fallback case also applies when one partition cuts the primary off from two endpoints.
 - Detecting a cut-off takes a ping interval plus the link's round trip, not a fixed 2.5 s.
 - A connection that a reload replaces during a cut-off no longer counts as the node's second one.
+
+Two more checks changed after one of 100,000 new seeds failed each:
+
+- A brief cut-off is also exempt if it pushes the delay past `max_link_delay_ms`, and not only past the deadline.
+- The lower bound is not checked for a mobile player while all other players of the node are stalled. A handoff then looks like
+  the node's outage, and had earned a withheld answer 762 ms. Removing that credit would cost honest answers on small nodes.
 
 After a full restart, a reloaded session got no prompt but was awaited for a whole window by every later primary, which
 could not know whether it had seen the prompt before. The `MarkPromptWithheld` record now tells them.

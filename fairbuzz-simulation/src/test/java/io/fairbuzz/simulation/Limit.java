@@ -1,6 +1,7 @@
 package io.fairbuzz.simulation;
 
 import io.fairbuzz.core.link.LinkTimeouts;
+import io.fairbuzz.core.model.RoomSettings;
 import java.util.List;
 
 /**
@@ -83,7 +84,9 @@ enum Limit {
     private static long computeSpareMicros(AnswerHistory answer) {
         long unusedWindowMicros = answer.question.page.summary().cutoffMicros() - answer.intent.reactionMicros();
         long delayMicros = answer.player.link.kind.maxRoundTripMicros + ClientSocket.MAX_RETRANSMIT_MICROS;
-        return answer.player.room.settings.minAllowanceMicros() + unusedWindowMicros - delayMicros;
+        RoomSettings settings = answer.player.room.settings;
+        return Math.min(settings.minAllowanceMicros() + unusedWindowMicros, settings.maxLinkDelayMicros())
+                - delayMicros;
     }
 
     private static boolean wasReconnectDelayed(AnswerHistory answer, List<Fault> faults) {

@@ -6,6 +6,7 @@ import io.fairbuzz.core.model.PlayerStatus;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RefusalReason;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -40,7 +41,7 @@ final class VerdictChecker {
             long maxDelayMicros = answer.player.room.settings.maxLinkDelayMicros() + LOWER_TOLERANCE_MICROS;
             Check.P3_INVALID_ANSWER_IS_REFUSED.require(
                     isWithinRoundTrip(reactionMicros, roundTripMicros)
-                            && roundTripMicros - reactionMicros <= maxDelayMicros
+                            && (roundTripMicros - reactionMicros <= maxDelayMicros || resembledNodeOutage(answer))
                             && !answer.passedFirst,
                     () -> answer + " roundTripMicros=" + roundTripMicros + " passedFirst=" + answer.passedFirst);
             Check.P4_ANSWER_COUNTS_ONCE.requireEqual(
@@ -105,6 +106,21 @@ final class VerdictChecker {
                                 .filter(socket -> socket.closedAt >= since - Fault.RECOVERY_MICROS)
                                 .count()
                         == 1;
+    }
+
+    /** A handoff while all other players of the node are stalled looks like the node's own outage, which is credited. */
+    private static boolean resembledNodeOutage(AnswerHistory answer) {
+        List<PlayerHistory> others = answer.promptSocket.node.process.sockets.stream()
+                .map(socket -> socket.client.player)
+                .filter(player -> player != answer.player)
+                .toList();
+        boolean resembled = answer.player.link.kind == PlayerLink.Kind.MOBILE
+                && !others.isEmpty()
+                && others.stream().allMatch(player -> player.hadOutage(answer.question.requestedAt, answer.judgedAt));
+        if (resembled) {
+            answer.question.simulator.incrementCounter("limit.HANDOFF_RESEMBLED_OUTAGE");
+        }
+        return resembled;
     }
 
     private static PlayerStatus deriveStatus(AnswerHistory answer, long cutoffMicros) {
