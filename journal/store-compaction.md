@@ -19,6 +19,7 @@ starts after each megabyte. These options were not measured separately.
 |---|---|---|---|---|
 | ce86376 | 363 s | 49.7 | 2.1 ms, 9.1 ms | 5.0 s, 5.7 s |
 | 4b00068 | 251 s | 33.9 | 1.3 ms, 8.5 ms | 3.5 s, 4.1 s |
+| d155766, on 6 quieter cores | 203 s | 31.8 | 0.7 ms, 2.4 ms | 2.6 s, 3.5 s |
 
 Not tried: universal compaction, which can double the space for a while, and a lower CPU priority for the compaction
 thread, which holds the database's mutex at times and could then block a shard's thread.
