@@ -51,7 +51,7 @@ so it was narrowed. Three conditions were later widened:
 Two more checks changed after one of 100,000 new seeds failed each:
 
 - A brief cut-off is also exempt if it pushes the delay past `max_link_delay_ms`, and not only past the deadline.
-- The lower bound is not checked for a mobile player while all other players of the node are stalled. A handoff then looks like
+- The lower bound allows 1 s more for a mobile player while all other players of the node are stalled. A handoff then looks like
   the node's outage, and had earned a withheld answer 762 ms. Removing that credit would cost honest answers on small nodes.
 
 After a full restart, a reloaded session got no prompt but was awaited for a whole window by every later primary, which
@@ -59,20 +59,19 @@ could not know whether it had seen the prompt before. The `MarkPromptWithheld` r
 
 ## Results
 
-Seeds 0 to 99,999 were used for debugging, and all pass at 4143585. Of the unseen seeds 1,000,000 to 1,099,999, 3 then
-failed, all by the last condition above. With that correction none fails at 745cc11: 55 core-minutes on three 8-core
-virtual machines, 643,848 faults, 127,694 disk rollbacks and 1,875,159 rulings.
+At dbbd26d, none of the seeds 2,000,000 to 2,099,999 fails, nor any of the unseen seeds 3,000,000 to 3,079,999. Four of the
+first range had failed just before: the last two bugs and the last two changed checks above. That range took 55 core-minutes.
 
-| Honest answers | Checked | Missing from the ruling |
-|---|---:|---:|
-| Covered by P5 to P7 | 5,476,955 | 0 |
-| The gateway fails twice | 177,170 | 31 |
-| The fallback endpoint fails too | 123,778 | 143 |
-| A brief cut-off | 50,558 | 28 |
-| A node's only connection | 29,164 | 266 |
+| Honest answers in the first range | Checked | Missing from the ruling | Missing in 100,000 seeds at 745cc11 |
+|---|---:|---:|---:|
+| Covered by P5 to P7 | 5,412,361 | 0 | 0 |
+| The gateway fails twice | 170,479 | 15 | 31 |
+| The fallback endpoint fails too | 123,150 | 85 | 143 |
+| A brief cut-off | 51,775 | 14 | 28 |
+| A node's only player | 30,525 | 205 | 266 |
 
-An earlier session's delayed join evicted the newest session 361 times. Session IDs are random, so the primary cannot
-order them.
+At 745cc11, an earlier session's delayed join evicted the newest session 361 times. Session IDs are random, so the primary
+cannot order them.
 
 ## Mutations
 

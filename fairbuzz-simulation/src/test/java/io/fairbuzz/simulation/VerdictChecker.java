@@ -18,6 +18,8 @@ final class VerdictChecker {
     /** An arrival is known to within two ticks of the event loop. */
     private static final long LOWER_TOLERANCE_MICROS = 20_000;
 
+    private static final long MAX_HANDOFF_CREDIT_MICROS = 1_000_000;
+
     private VerdictChecker() {}
 
     static void checkVerdict(AnswerHistory answer, AnswerHistory.Verdict verdict) {
@@ -39,9 +41,11 @@ final class VerdictChecker {
         if (isUndisturbed(answer)) {
             long roundTripMicros = answer.arrivedAt - answer.promptWrittenAt;
             long maxDelayMicros = answer.player.room.settings.maxLinkDelayMicros() + LOWER_TOLERANCE_MICROS;
+            long excessMicros = roundTripMicros - reactionMicros - maxDelayMicros;
             Check.P3_INVALID_ANSWER_IS_REFUSED.require(
                     isWithinRoundTrip(reactionMicros, roundTripMicros)
-                            && (roundTripMicros - reactionMicros <= maxDelayMicros || resembledNodeOutage(answer))
+                            && (excessMicros <= 0
+                                    || (excessMicros <= MAX_HANDOFF_CREDIT_MICROS && resembledNodeOutage(answer)))
                             && !answer.passedFirst,
                     () -> answer + " roundTripMicros=" + roundTripMicros + " passedFirst=" + answer.passedFirst);
             Check.P4_ANSWER_COUNTS_ONCE.requireEqual(
