@@ -50,6 +50,10 @@ for its replicators' locks, and so for their reads.
 Reads also went through the segment's `FileChannel`, which closes for every thread when one reader is interrupted. A
 node's shutdown interrupts the control thread, which reads the last term. Reads now use `RandomAccessFile`.
 
+That fix first shared one descriptor between the reader and the channel. `FileChannel.truncate` saves and restores the file
+pointer, so a concurrent read got other bytes. In a random fault run on five nodes, a deposed leader then halted on an intact
+log. The reader has its own descriptor now, and `LogSegmentTest` reproduces the race.
+
 ## Firefox with `resistFingerprinting`
 
 `nsRFPService::TimerResolution` returns the larger of 16.667 ms and a preference, not the 100 ms that MDN gives. But

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +36,10 @@ final class LogSegment {
 
     private final Path file;
 
-    /** For reads, and guards its own file pointer. Interrupting a reader of {@link #channel} would close the file. */
+    /**
+     * A descriptor for reads, which guards its own file pointer. Interrupting a reader of {@link #channel} would close the
+     * file, and a truncation moves its pointer.
+     */
     private final RandomAccessFile reader;
 
     private final FileChannel channel;
@@ -50,8 +54,8 @@ final class LogSegment {
     private LogSegment(Path file, long firstIndex) throws IOException {
         this.file = file;
         this.firstIndex = firstIndex;
-        reader = new RandomAccessFile(file.toFile(), "rw");
-        channel = reader.getChannel();
+        channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        reader = new RandomAccessFile(file.toFile(), "r");
         fileBytes = channel.size();
     }
 
@@ -219,6 +223,7 @@ final class LogSegment {
 
     void close() throws IOException {
         channel.close();
+        reader.close();
     }
 
     void deleteFile() throws IOException {
