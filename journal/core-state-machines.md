@@ -69,6 +69,9 @@ An independent review then found three ways to gain time without any fault, or f
 The first version extended every reconnect wait until the shard had been undisturbed for 5 s. With a fault every 10 s, rooms
 with 1 s windows then took up to 80 s, waiting for connected players. A player with a live connection now gets no extension.
 
+A client notices its gateway's crash at once, and the primary only after 0.5 s. The promise check lost three answers in that gap,
+in a room with a 1 s `max_link_delay_ms`. The primary now applies this credit when it judges the answer.
+
 Considered and rejected: treating a node as congested when a large share of its connections is overdue. Dead connections
 after a mass handoff look the same, and delay beyond `max_link_delay_ms` in the network is refused by the protocol anyway.
 

@@ -196,19 +196,29 @@ final class Player {
         if (round != null) {
             round.recordIsolation(this);
         }
-        long now = context.readClock();
-        if (!chargedTime.isInOutage(now)) {
-            // The client may have noticed the outage first.
-            for (Attachment attachment : attachments) {
-                attachment.lateCreditMicros = Math.max(0, attachment.attachedAt - (now - MAX_DETECTION_DELAY_MICROS));
-            }
-        }
         startGrace();
+    }
+
+    /** Returns the lost time that was unknown when {@code attachment} joined. */
+    long getLateCreditMicros(Attachment attachment) {
+        long creditMicros = attachment.lateCreditMicros;
+        for (int index = 0; index < attachments.size() && attachments.get(index) != attachment; index++) {
+            // The gateway of an earlier connection may have failed when its link fell silent.
+            creditMicros = Math.max(creditMicros, attachments.get(index).link.getSilenceMicros());
+        }
+        return creditMicros;
     }
 
     /** Awaits a reconnect. The time until then does not count against the player. */
     private void startGrace() {
         long now = context.readClock();
+        if (!chargedTime.isInOutage(now)) {
+            // The client may have noticed the outage first.
+            for (Attachment attachment : attachments) {
+                attachment.lateCreditMicros = Math.max(
+                        attachment.lateCreditMicros, attachment.attachedAt - (now - MAX_DETECTION_DELAY_MICROS));
+            }
+        }
         chargedTime.startOutage(now - MAX_DETECTION_DELAY_MICROS, now);
         context.recordOutage(0);
         startAbsence(Absence.GATEWAY_LOST);

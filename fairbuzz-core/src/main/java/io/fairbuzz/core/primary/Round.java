@@ -229,7 +229,7 @@ final class Round {
             @Nullable Participant participant,
             GatewayMessage.SubmitAnswer message,
             long arrivedLatest) {
-        AnswerTiming timing = message.timing().withCredit(attachment.lateCreditMicros);
+        AnswerTiming timing = message.timing().withCredit(attachment.player.getLateCreditMicros(attachment));
         AnswerEvidence evidence = timing.toEvidence(
                 age.getMaxMicros(arrivedLatest),
                 age.getMinMicros(arrivedLatest),

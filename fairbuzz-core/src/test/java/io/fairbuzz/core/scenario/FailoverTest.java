@@ -422,6 +422,20 @@ class FailoverTest {
         assertThat(returned.frames).containsExactly("welcome", "prompt 1");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 2000})
+    void rejoinBeforeTheLossOfTheGatewayIsNoticedIsStillCredited(int reactionMillis) {
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(2900); // The link's own delay.
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(250);
+        var returned = shard.joinPlayer(shard.gatewayB, "first");
+        shard.advanceMillis(reactionMillis);
+        returned.sendAnswer(reactionMillis);
+        shard.advanceMillis(100);
+        assertThat(returned.frames).endsWith("receipt " + reactionMillis);
+    }
+
     @Test
     void uncommittedOpeningIsReportedAsUnavailable() {
         shard.commitsHeld = true;
