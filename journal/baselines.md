@@ -24,3 +24,9 @@ would have flattered Fairbuzz. Both baselines now skip a player who missed a dea
 On 3 server cores with 11,532 fiber players, two runs each: 108 us of CPU for each answer in C and 319 us in Socket.IO,
 idle pings included, with median service lags of 5 to 31 ms and 68 to 83 ms. The generator's lag was too high for the
 tails to count.
+
+## An unequal generator
+
+`bench/compare` passed `--server-cpus` to the generator only for Fairbuzz. Against the baselines it therefore ran 8
+unpinned event loops in place of 16 pinned ones, and could not keep up with the C server. With equal generators, the C
+server's p99 service lag on `burst_fiber_62k` is 41 ms, not 96 to 159 ms. Earlier ratios to it flattered Fairbuzz.

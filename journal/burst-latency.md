@@ -61,7 +61,7 @@ waited for the host; a row with a large value says little about latency. A p99 d
 The generator's own p99 lag exceeded 10 ms in all of series 1 and 2, in the first and last rows of series 3, and in the
 first row of series 4.
 
-## Decisions
+## Decisions after series 4
 
 - **Page faults were the largest cost, and we had not suspected them.** A large initial heap fixes that, but makes idle
   nodes large. `HeapPreToucher` grows the heap when players join instead.
@@ -75,6 +75,52 @@ first row of series 4.
   Each removes work from the closing phase, but the noise hid the effect or no run isolated it.
 - **Dropped:** Shenandoah, more entries in flight, and thread priorities (`experiments/gateway-thread-priority`).
 - **Not tried:** pinning event loops, an AOT cache, ranking once on the primary in place of twice.
+
+## Series 5 to 7: the collector and the scheduler
+
+A timeline of CPU samples showed two causes that the totals had hidden.
+
+- ZGC ran twice in every burst, at 13% heap use. `HeapPreToucher`'s allocation spike stayed in ZGC's estimate of the
+  allocation rate. It is removed. `CollectionScheduler` collects after a burst, so the next burst reuses mapped pages.
+- Linux ran both event loops of a node on one CPU for tens of milliseconds, while the other CPU was idle.
+
+Each row is one run. Series 5 and 6 have full size, with 5 rounds 3 s apart. Series 7 has half the players, nodes and
+cores, with 8 rounds 2.5 s apart, on a machine with other work. Each variant differs from its reference alone.
+
+| Series | Variant | Lag p50 / p99, ms | Prompt lag p99, ms | CPU, µs | Generator lag p99, ms |
+|---|---|---|---|---|---|
+| 5 | ce86376 | 59 / 162 | 165 | 169 | 6 |
+| 5 | Reference: no `HeapPreToucher`; `CollectionScheduler`, `BurstThrottle`, polling at intervals under any high event rate | 39 / 101 | 163 | 133 | 10 |
+| 5 | `Thread.yield` after each busy iteration | 31 / 123 | 182 | 145 | 9 |
+| 5 | C2 | 32 / 103 | 201 | 158 | 6 |
+| 5 | Parallel collector, pre-touched huge pages | 40 / 114 | 188 | 134 | 10 |
+| 6 | Reference | 35 / 99 | 161 | 149 | 13 |
+| 6 | **Pinned event loops** | 34 / 82 | 110 | 140 | 8 |
+| 6 | ZGC's own rules, without `CollectionScheduler` or `HeapPreToucher` | 55 / 114 | 176 | 174 | 8 |
+| 6 | No `BurstThrottle` | 38 / 105 | 171 | 131 | 9 |
+| 6 | Neither prompts nor a write backlog postpone pings | 36 / 103 | 193 | 162 | 18 |
+| 7 | Reference, pinned | 33 / 80 | 122 | 153 | 11 |
+| 7 | No 2 ms batches to the primary | 31 / 68 | 122 | 159 | 11 |
+| 7 | Polling at intervals only while receipts wait | 36 / 91 | 132 | 185 | 7 |
+| 7 | No `BurstThrottle` | 43 / 96 | 104 | 142 | 7 |
+
+Four more runs of series 6 lost 27 to 232 s to the host: the reference (p99 132 ms), pinned loops (154 ms, prompt lag
+177 against 223 ms), no batches (559 ms) and no polling (191 ms).
+
+- **Kept:** collections after bursts, polling, and pinning, whose clear gain is in the prompt lag. Pinning was measured
+  only on two-core nodes, so nodes with more than four CPUs do not pin.
+- **Kept with a small gain:** postponed pings save 8% of the CPU. `BurstThrottle`, which replaces `FollowerThrottle` and
+  follows the gateways' backlog, is within the noise here, but [halves a large room's median lag](large-rooms.md).
+- **Removed:** `HeapPreToucher` and the 2 ms batches. **Not adopted:** yielding, C2 and the parallel collector.
+- **Not tried:** other numbers of nodes on the 16 cores, C2 with an AOT cache, and reading sockets without Netty's
+  pipeline, which takes about a tenth of the gateway's CPU. `LivenessMonitor`'s scans take 5%.
+
+The p99 is now 76 ms, against 41 ms for the C server under [an equal generator](baselines.md). The goal of 1.5 times is
+missed. While rooms close, socket work takes about 60% of the busy CPU time; the primary, Raft and the node transport take
+the rest, on the same two cores.
+
+In about half of the full-size runs, of all three servers, the generator's p99 lag was over 10 ms, often from single
+stalls of 50 to 120 ms. In one such run its longest safepoint among those that we read was 14 ms. The cause is unknown.
 
 ## Separate machines
 

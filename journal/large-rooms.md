@@ -41,6 +41,51 @@ one run on a busy machine, with 160 rooms of 3 players beside the large one, the
 other shards and 7 / 1,163 ms on the same shard. That run includes the 100,000 joins, which go through the same thread.
 Not tried: ranking on another thread, and a fan-out in steps.
 
+## Steps and early ranking
+
+Under C1, the primary needed about 70 ms to rank, half of it for SHA-256, for which C1 has no intrinsic. Its fan-out took
+about 180 ms, mostly one cache-missing map lookup for each player. (Both are doubled from a profile of 50,000 players.) So
+the shard thread, not the sockets, set the pace. The changes:
+
+- Each player keeps the index of its answer. The fan-out for 50,000 players fell from 92 to about 30 ms of CPU.
+- `RankingBuilder` and `FanOut` run in steps of 2,048 players. A join first serves that player, and the next question
+  first completes the fan-out, so each player sees the order of an atomic fan-out. The simulation uses steps of 2.
+- A large room is ranked after 50 ms without an answer, because it usually closes on a pass or a deadline.
+- Followers, and the storing of result pages, wait for the node's gateways (`BurstThrottle`).
+
+`one_large_room.json` on 16 cores, one run each, none with a valid generator lag. Compare rows within a group.
+
+| Group | Variant | Service lag p50 / p99, ms |
+|---|---|---|
+| 1 | `BurstThrottle` only | 234 / 412 |
+| 1 | The same with C2 | 172 / 317 |
+| 2 | All changes | 114 / 260 |
+| 2 | All, and no further players on the primary's node | 114 / 259 |
+| 2 | The previous row without early ranking | 175 / 355 |
+| 3 | All changes, pinned loops | 124 / 316 |
+| 3 | No further players on the primary's node | 156 / 345 |
+| 3 | No `BurstThrottle` | 237 / 377 |
+
+Group 3's tails are the generator's: its p99 read lag was up to 262 ms, while compiler threads shared the CPUs of its
+pinned loops. With those threads at nice 19, it was 42 to 71 ms on `single_room_100k`. The fan-out now keeps all cores busy
+for about 140 ms, over two thirds of it in `send`.
+
+Small rooms need their own generator, or their reads queue behind the large room's. From `bench/small-rooms`, one run each:
+
+| Variant | Same shard, p50 / p99, ms | Other shards | Large room |
+|---|---|---|---|
+| Steps and the bulk write queue (56 s lost to the host) | 6 / 155 | 5 / 23 | 132 / 240 |
+| No steps and no early ranking | 5 / 233 | 4 / 18 | 188 / 292 |
+| **No bulk write queue** | 5 / 435 | 4 / 19 | 111 / 227 |
+| No further players on the primary's node | 3 / 127 | 4 / 32 | 115 / 233 |
+
+The 435 ms come from the first counted round, which followed the 100,000 joins. Other shards' rooms share the same event
+loops and gained nothing from the bulk queue, so it is removed. Keeping players off the primary's node cut the small rooms'
+worst lag during mass joins and departures from about 800 to 182 ms, but slowed the large room in some runs. It is
+kept in `experiments/primary-without-players`.
+
+Still atomic: opening a question, which builds two maps of all players, and encoding the live state for a snapshot.
+
 ## A failed set-up
 
 The same room on two 8-core server VMs collapsed into a reconnect storm: their virtual network dropped up to 14% of the

@@ -47,6 +47,23 @@ Two attempts on separate VMs gave no usable figure. Their virtual network used 4
 - 8 servers with 2 cores: everybody joined within about 17 s, but the workers had not finished when the script restarted
   the nodes, 22 s after the last window. The two later trials collapsed. No history was written; the cause is unknown.
 
+### One accept for each poll
+
+On an otherwise idle machine, the same code had a p99 of 428 ms. Polling at intervals then raised it to 5,792 ms while
+cores were idle, which exposed the cause: Netty's epoll transport accepts one connection for each poll unless
+`respectMaybeMoreData` is off. With that fix the p99 was 90 ms.
+
+At half scale, one run each on a busy machine:
+
+| Variant | Join p50 / p99, ms | Server CPU for each answer, µs |
+|---|---|---|
+| Joins in 20 ms batches on the gateway, and their log entries 10 ms apart | 30 / 215 | 1,064 |
+| **Paced log entries only** | 18 / 323 | 1,058 |
+| Batches only | 26 / 92 | 1,066 |
+
+Either one makes the other useless, so the batches are removed. We did not run with neither. Together with polling and
+without `HeapPreToucher`, the full-size run's CPU fell by about a quarter.
+
 ## Heap
 
 `workloads/soak_100_rounds.json`, 3 nodes. Live heap from `jcmd GC.class_histogram`, summed over the nodes, less the
