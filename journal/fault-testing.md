@@ -64,7 +64,8 @@ The failures of the last row:
   after the grace. Closing such a connection at the end of the grace doubled the room's wait, and failed `FailoverTest`.
   5b1df3a closes it with 4002 after `max_link_delay`.
 - **A missed prompt shortly after a full restart.** A player on a 15 ms link needed 3.07 s to rejoin, and was away after
-  3 s. The previous run had rejoins of 1.9 and 3.1 s at the same stage. The cause of that delay is unknown.
+  3 s. The previous run had rejoins of 1.9 and 3.1 s at the same stage. One cause was probably a cold node's warm-up
+  ([start-up.md](start-up.md)). The wait now also lasts until 5 s after the last returning player. This was not repeated on separate machines.
 
 Repeated once on 5b1df3a, each without a violation, wrong winner or refused eligible answer:
 
