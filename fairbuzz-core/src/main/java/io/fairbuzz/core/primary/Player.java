@@ -296,6 +296,8 @@ final class Player {
     /** Requires that no connection is attached. */
     void releaseSeat() {
         absence = Absence.NONE;
+        // An unfinished fan-out may still visit this player, and must not refresh their presence.
+        hedged = false;
         context.absences.trackPlayer(this, false, false);
         context.pipeline.proposeRecord(new LogRecord.UnseatPlayer(room.id, id));
         room.removePlayer(this);
