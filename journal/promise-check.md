@@ -57,6 +57,16 @@ In all of 7 to 11, a report of 5 µs was accepted, or its delay understated, sec
 | 10 | Twenty joins multiplied one 300 ms pause | The same | The same |
 | 11 | A second connection reset the bound at each change of primary | Its replay was not trusted at all | It is trusted up to the detection delay |
 | 12 | With windows of 20 to 120 s and 34 faults, seven rulings took 97 to 181 s | Failure 4, also after a `stale_majority` | Fixed with 4 |
+| 13 | Seed 501 still took 130 s for one ruling, and 55 to 80 s for three with windows under 2 s | Each disturbance of a shard extended the wait even for connected players | Only a player without a live connection gets the extension |
+| 14 | Found by reading: the browser SDK did not resend a saved answer after a full restart | It resent only on a prompt, which a new session does not get then | It resends at the welcome |
+| 15 | Seed 8303 refused 3 honest answers as `excessive_delay`, with `max_link_delay_ms` at 1,000 | They rejoined within 0.5 s of their gateway's crash, before the primary noticed it | The credit applies when the answer is judged |
+
+## Last batch
+
+Commit 32f0674, seeds 8303 and 9502 to 9506: 3 and 5 nodes, 5 to 450 initial players, join spikes of up to 50%, windows of
+0.3 to 90 s, and 117 faults. No check failed. All 3,471 rulings were identical on three replicas, and all 61,444 planned
+honest answers within a cutoff were ranked, none excused. A seed does not fix the timing, and failure 15 appeared in only
+one of eleven runs, so a scenario test covers it.
 
 ## The batch that found failure 4 again
 
