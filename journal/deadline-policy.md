@@ -32,7 +32,7 @@ there was one: small spikes accompany stalls of seconds.
 | Two-state handoff model | 223 | 0.350% |
 | Decaying quantile histogram | 224 | 0.348% |
 | Peak with an amplified spike term | 227 | 0.329% |
-| **The same, with the rule for unstable links (chosen)** | **230** | **0.308%** |
+| **The same, with the rule for unstable links (chosen)** | **227** | **0.307%** |
 | None, always the cap | 331 | 0.320% |
 | Oracle | 163 | 0.303% |
 
@@ -73,29 +73,34 @@ keeps the allowance at the cap for 19 s, and the 100 ms ripples of the link that
 | The same, and an unanswered ping counts as a spike | 0.355% | 234 | 220 |
 | The same, for everybody who was silent for under 12 s | 0.340% | 624 | 497 |
 | 3 rises of 25 ms in 16 probes give the cap; a prompt restarts the away timeout | 0.352% | 236 | 220 |
-| **3 rises of 25 ms in 16 probes give the cap and a 12 s away timeout (chosen)** | **0.343%** | **289** | **222** |
+| 3 rises of 25 ms in 16 probes give the cap and a 12 s away timeout | 0.343% | 289 | 222 |
 | The same, without rises over 300 ms | 0.346% | 274 | 220 |
+| **The same for 3 changes of 20 to 300 ms, in either direction (chosen)** | **0.340%** | **371** | **220** |
 | Oracle | 0.336% | 101 | 158 |
 
-The thresholds were picked from 20 settings on that one population. Over all ten, the rule removes four fifths of the
-avoidable refusals, and raises the mean wait on the traces from 204 to 288 ms; the median stays. Rooms pay when a player on an
-unstable link vanishes, which in a room of 100,000 happens in most rounds: that is the probable cause of the mean wait on
-`single_room_100k` rising from 0.6 s to between 1.2 and 2.0 s. All populations share one rural trace, which holds every refusal, so other networks may differ.
+We first chose the rises. On the cluster they refused 0.345% on a busy machine, but 0.359% on a quiet one. They also marked
+links that merely hand off often, which is the probable cause of the mean wait on `single_room_100k` rising from 0.6 s to
+between 1.2 and 2.0 s; that workload was not repeated. The chosen rule gave 0.343%, 0.347% and 0.344% in three valid runs.
+
+The thresholds were picked from 21 settings on that one population. Over all ten, the rule removes over four fifths of the
+avoidable refusals, and raises the mean wait on the traces from 204 to 353 ms; the median stays. Rooms pay when a player on an
+unstable link vanishes. All populations share one rural trace, which holds nearly every refusal, so other networks may differ.
 
 ## Probe rate
 
-A probe is one write and one read. From no periodic probes to one every 2 s, refusals on the traces fall from 0.348% to
-0.308%. Faster probing was slightly worse, and at 4 a second the median wait on `fairness_10k` rose from 68 to 82 ms: in
+A probe is one write and one read. From no periodic probes to one every 2 s, refusals on the traces fall from 0.364% to
+0.307%. Faster probing was slightly worse, and at 4 a second the median wait on `fairness_10k` rose from 68 to 82 ms: in
 this link model a frame queues behind a probe that was sent during a handoff. The interval stays at 2 s.
 
 ## The median wait
 
-**A median wait within 15 ms of the oracle's: 25 to 27 ms.** The wait has clusters near 55 and 85 ms with almost nothing
+The goal is a median wait within 15 ms of the oracle's; the first runs were 25 to 27 ms away. The wait has clusters near 55 and 85 ms with almost nothing
 between them, and rooms with a vanished player (6%) push the median to the edge of that gap. Replaying a run's history with
 no service cost gave 55, 59, 73 and 82 ms at the 49th to 52nd percentiles. So the measured service lag (median 7 ms, p99
 30 ms) moves the median by much more than its size. Over ten populations, even the costless model is 13 ms from the oracle.
 Four valid runs on 5b1df3a gave gaps of 12, 17, 18 and 23 ms.
-Separate server and generator machines, about 4 ms apart, gave gaps of 32 and 21 ms on an earlier build.
+Separate server and generator machines, about 4 ms apart, gave gaps of 32 and 21 ms on an earlier build. With the service lag at 4 ms (p99 8 to
+10 ms) and the nodes on their own cores, three runs gave 10, 11 and 11 ms. On shared cores an intermediate build gave 22 ms.
 
 # Full results
 
@@ -110,7 +115,7 @@ for unstable links.
 | 300 ms after the first buzz | 2 / 0 / 33 | 97.38% | 311 | 15.659% | 161395 | 24.2 |
 | Fixed: median RTT | 11 / 0 / 95 | 67.02% | 311 | 6.266% | 42168 | 24.2 |
 | Fixed: worst RTT | 809 / 876 / 990 | 0.78% | 6 | 0.051% | 345 | 24.2 |
-| Fairbuzz | 230 / 69 / 1223 | 0.00% | 0 | 0.000% | 0 | 24.2 |
+| Fairbuzz | 227 / 68 / 1206 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | Oracle | 163 / 55 / 502 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | No estimator, always 1,200 ms | 221 / 68 / 1201 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | No estimator, always 3,000 ms | 331 / 68 / 3002 | 0.00% | 0 | 0.000% | 0 | 24.2 |
@@ -126,13 +131,13 @@ for unstable links.
 | No floor | 128 / 53 / 502 | 13.09% | 76 | 0.809% | 5430 | 24.2 |
 | Floor of 500 ms | 190 / 68 / 539 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | Floor of 1,000 ms | 216 / 68 / 1006 | 0.00% | 0 | 0.000% | 0 | 24.2 |
-| No window for a silent player | 195 / 69 / 647 | 0.00% | 0 | 0.000% | 0 | 24.2 |
-| No floor for a fast link | 190 / 55 / 1176 | 0.00% | 0 | 0.000% | 0 | 24.2 |
-| 3,000 ms for a responsive player | 230 / 69 / 1224 | 0.00% | 0 | 0.000% | 0 | 24.2 |
+| No window for a silent player | 192 / 68 / 637 | 0.00% | 0 | 0.000% | 0 | 24.2 |
+| No floor for a fast link | 187 / 55 / 1166 | 0.00% | 0 | 0.000% | 0 | 24.2 |
+| 3,000 ms for a responsive player | 228 / 68 / 1206 | 0.00% | 0 | 0.000% | 0 | 24.2 |
 | Probe every 0.25 s | 232 / 82 / 1207 | 0.00% | 0 | 0.000% | 0 | 240.2 |
-| Probe every 1.0 s | 229 / 70 / 1211 | 0.00% | 0 | 0.000% | 0 | 60.2 |
-| Probe every 5.0 s | 230 / 69 / 1220 | 0.00% | 0 | 0.000% | 0 | 12.2 |
-| Probe every 20.0 s | 237 / 71 / 1236 | 0.00% | 0 | 0.000% | 0 | 0.2 |
+| Probe every 1.0 s | 228 / 70 / 1207 | 0.00% | 0 | 0.000% | 0 | 60.2 |
+| Probe every 5.0 s | 226 / 68 / 1203 | 0.00% | 0 | 0.000% | 0 | 12.2 |
+| Probe every 20.0 s | 225 / 68 / 1202 | 0.00% | 0 | 0.000% | 0 | 0.2 |
 
 ## traces_10k, 38400 rulings
 
@@ -142,8 +147,8 @@ for unstable links.
 | 300 ms after the first buzz | 5 / 0 / 29 | 95.96% | 139 | 12.218% | 137967 | 24.2 |
 | Fixed: median RTT | 18 / 12 / 93 | 51.46% | 130 | 4.024% | 22921 | 24.2 |
 | Fixed: worst RTT | 1578 / 1447 / 3041 | 7.10% | 37 | 0.419% | 232 | 24.2 |
-| Fairbuzz | 288 / 52 / 3000 | 5.24% | 35 | 0.308% | 0 | 24.2 |
-| Oracle | 103 / 50 / 956 | 5.15% | 34 | 0.303% | 0 | 24.2 |
+| Fairbuzz | 353 / 52 / 3008 | 5.21% | 34 | 0.307% | 0 | 24.2 |
+| Oracle | 102 / 50 / 956 | 5.15% | 34 | 0.303% | 0 | 24.2 |
 | No estimator, always 1,200 ms | 167 / 51 / 1220 | 8.57% | 58 | 0.511% | 0 | 24.2 |
 | No estimator, always 3,000 ms | 311 / 51 / 3014 | 5.43% | 36 | 0.320% | 0 | 24.2 |
 | Mean + 4 deviations | 186 / 51 / 1285 | 6.84% | 48 | 0.404% | 0 | 24.2 |
@@ -158,10 +163,10 @@ for unstable links.
 | No floor | 141 / 51 / 2686 | 6.66% | 40 | 0.392% | 224 | 24.2 |
 | Floor of 500 ms | 163 / 51 / 2725 | 6.21% | 38 | 0.366% | 54 | 24.2 |
 | Floor of 1,000 ms | 192 / 51 / 2748 | 5.75% | 38 | 0.339% | 0 | 24.2 |
-| No window for a silent player | 235 / 52 / 2443 | 5.59% | 36 | 0.329% | 21 | 24.2 |
-| No floor for a fast link | 242 / 52 / 3000 | 5.38% | 35 | 0.316% | 52 | 24.2 |
-| 3,000 ms for a responsive player | 289 / 52 / 3000 | 5.24% | 35 | 0.308% | 0 | 24.2 |
-| Probe every 0.25 s | 215 / 52 / 2807 | 5.83% | 37 | 0.343% | 1 | 240.2 |
-| Probe every 1.0 s | 319 / 52 / 3002 | 5.27% | 34 | 0.310% | 0 | 60.2 |
-| Probe every 5.0 s | 296 / 52 / 3002 | 5.40% | 36 | 0.317% | 0 | 12.2 |
-| Probe every 20.0 s | 276 / 52 / 3000 | 5.93% | 38 | 0.348% | 0 | 0.2 |
+| No window for a silent player | 295 / 52 / 2947 | 5.27% | 34 | 0.310% | 6 | 24.2 |
+| No floor for a fast link | 307 / 52 / 3008 | 5.34% | 34 | 0.314% | 49 | 24.2 |
+| 3,000 ms for a responsive player | 353 / 52 / 3008 | 5.21% | 34 | 0.307% | 0 | 24.2 |
+| Probe every 0.25 s | 218 / 52 / 2783 | 5.60% | 36 | 0.329% | 0 | 240.2 |
+| Probe every 1.0 s | 354 / 52 / 3010 | 5.24% | 34 | 0.308% | 0 | 60.2 |
+| Probe every 5.0 s | 330 / 52 / 3002 | 5.32% | 36 | 0.313% | 0 | 12.2 |
+| Probe every 20.0 s | 244 / 51 / 3000 | 6.20% | 43 | 0.364% | 0 | 0.2 |
