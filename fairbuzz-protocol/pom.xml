@@ -9,6 +9,11 @@
   </parent>
   <artifactId>fairbuzz-protocol</artifactId>
 
+  <properties>
+    <!-- The Java clients depend on this module. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -21,7 +21,7 @@ public final class RulingVerifier {
      * @return the first defect, or an empty value if the ruling is consistent
      */
     public static Optional<String> findDefect(List<Ruling> pages) {
-        Ruling header = pages.getFirst().withRanking(List.of());
+        Ruling header = pages.get(0).withRanking(List.of());
         if (!pages.stream().allMatch(page -> page.withRanking(List.of()).equals(header))) {
             return Optional.of("the pages differ in cutoff_us, winner, ranked_count or digest");
         }
@@ -41,7 +41,7 @@ public final class RulingVerifier {
                 .thenComparing(
                         entry -> sha256.digest((tiePrefix + entry.playerId()).getBytes(UTF_8)),
                         Arrays::compareUnsigned);
-        Set<String> playerIds = HashSet.newHashSet(ruling.rankedCount());
+        Set<String> playerIds = new HashSet<>();
         for (int index = 0; index < ruling.rankedCount(); index++) {
             RankingEntry entry = ruling.ranking().get(index);
             if (entry.rank() != index + 1) {

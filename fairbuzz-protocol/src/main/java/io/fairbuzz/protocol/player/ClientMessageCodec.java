@@ -47,24 +47,24 @@ public final class ClientMessageCodec {
 
     /** Appends {@code message} to {@code output}. */
     public static void encode(ClientMessage message, JsonBuffer output) {
-        switch (message) {
-            case Join join -> {
-                output.appendSyntax("{\"type\":\"join\",\"token\":").appendString(join.token());
-                output.appendSyntax(",\"session_id\":").appendString(join.sessionId());
+        if (message instanceof Join join) {
+            output.appendSyntax("{\"type\":\"join\",\"token\":").appendString(join.token());
+            output.appendSyntax(",\"session_id\":").appendString(join.sessionId());
+        } else if (message instanceof Pong pong) {
+            output.appendSyntax("{\"type\":\"pong\",\"id\":").appendNumber(pong.id());
+        } else if (message instanceof Displayed displayed) {
+            output.appendSyntax("{\"type\":\"displayed\",\"question\":").appendNumber(displayed.question());
+        } else if (message instanceof Pass pass) {
+            output.appendSyntax("{\"type\":\"pass\",\"question\":").appendNumber(pass.question());
+        } else if (message instanceof Answer answer) {
+            output.appendSyntax("{\"type\":\"answer\",\"question\":").appendNumber(answer.question());
+            output.appendSyntax(",\"stamp\":").appendString(answer.stamp());
+            output.appendSyntax(",\"reaction_us\":").appendNumber(answer.reactionMicros());
+            if (answer.choice() != null) {
+                output.appendSyntax(",\"choice\":").appendString(answer.choice());
             }
-            case Pong pong -> output.appendSyntax("{\"type\":\"pong\",\"id\":").appendNumber(pong.id());
-            case Displayed displayed ->
-                output.appendSyntax("{\"type\":\"displayed\",\"question\":").appendNumber(displayed.question());
-            case Pass pass ->
-                output.appendSyntax("{\"type\":\"pass\",\"question\":").appendNumber(pass.question());
-            case Answer answer -> {
-                output.appendSyntax("{\"type\":\"answer\",\"question\":").appendNumber(answer.question());
-                output.appendSyntax(",\"stamp\":").appendString(answer.stamp());
-                output.appendSyntax(",\"reaction_us\":").appendNumber(answer.reactionMicros());
-                if (answer.choice() != null) {
-                    output.appendSyntax(",\"choice\":").appendString(answer.choice());
-                }
-            }
+        } else {
+            throw new IllegalArgumentException("no encoding for " + message.getClass());
         }
         output.appendSyntax("}");
     }

@@ -89,7 +89,7 @@ final class MessageFields {
                     return fields;
                 }
             }
-        } catch (IOException _) {
+        } catch (IOException e) {
             // Reported below. Jackson's message is omitted because it quotes the input.
         }
         throw new MalformedMessageException(

@@ -57,54 +57,40 @@ public final class ServerMessageCodec {
 
     /** Appends {@code message} to {@code output}. */
     public static void encode(ServerMessage message, JsonBuffer output) {
-        switch (message) {
-            case Ping ping -> {
-                output.appendSyntax("{\"type\":\"ping\",\"id\":").appendNumber(ping.id());
-                output.appendSyntax(",\"next_ms\":")
-                        .appendNumber(ping.nextMillis())
-                        .appendSyntax("}");
-            }
-            case Receipt receipt -> {
-                output.appendSyntax("{\"type\":\"receipt\",\"question\":").appendNumber(receipt.question());
-                output.appendSyntax(",\"reaction_us\":")
-                        .appendNumber(receipt.reactionMicros())
-                        .appendSyntax("}");
-            }
-            case Prompt prompt -> {
-                appendPromptPrefix(
-                        prompt.question(), prompt.promptJson().getBytes(UTF_8), prompt.answerWindowMillis(), output);
-                appendPromptSuffix(prompt.stamp(), prompt.elapsedMicros(), prompt.eligible(), output);
-            }
-            case Ruling ruling -> {
-                appendRulingPrefix(
-                        ruling.question(),
-                        ruling.digest(),
-                        ruling.winner(),
-                        ruling.rankedCount(),
-                        ruling.top(),
-                        output);
-                appendRulingSuffix(ruling.you(), output);
-            }
-            case Cutoff cutoff -> {
-                output.appendSyntax("{\"type\":\"cutoff\",\"question\":").appendNumber(cutoff.question());
-                output.appendSyntax(",\"cutoff_us\":")
-                        .appendNumber(cutoff.cutoffMicros())
-                        .appendSyntax("}");
-            }
-            case Refusal refusal -> {
-                output.appendSyntax("{\"type\":\"refusal\",\"question\":").appendNumber(refusal.question());
-                output.appendSyntax(",\"reason\":").appendString(refusal.reason());
-                output.appendSyntax(",\"detail\":")
-                        .appendString(refusal.detail())
-                        .appendSyntax("}");
-            }
-            case Welcome welcome -> appendWelcome(welcome, output);
-            case FrameError error -> {
-                output.appendSyntax("{\"type\":\"error\",\"code\":").appendString(error.code());
-                output.appendSyntax(",\"detail\":").appendString(error.detail()).appendSyntax("}");
-            }
-            case Unknown unknown ->
-                output.appendSyntax("{\"type\":").appendString(unknown.type()).appendSyntax("}");
+        if (message instanceof Ping ping) {
+            output.appendSyntax("{\"type\":\"ping\",\"id\":").appendNumber(ping.id());
+            output.appendSyntax(",\"next_ms\":").appendNumber(ping.nextMillis()).appendSyntax("}");
+        } else if (message instanceof Receipt receipt) {
+            output.appendSyntax("{\"type\":\"receipt\",\"question\":").appendNumber(receipt.question());
+            output.appendSyntax(",\"reaction_us\":")
+                    .appendNumber(receipt.reactionMicros())
+                    .appendSyntax("}");
+        } else if (message instanceof Prompt prompt) {
+            appendPromptPrefix(
+                    prompt.question(), prompt.promptJson().getBytes(UTF_8), prompt.answerWindowMillis(), output);
+            appendPromptSuffix(prompt.stamp(), prompt.elapsedMicros(), prompt.eligible(), output);
+        } else if (message instanceof Ruling ruling) {
+            appendRulingPrefix(
+                    ruling.question(), ruling.digest(), ruling.winner(), ruling.rankedCount(), ruling.top(), output);
+            appendRulingSuffix(ruling.you(), output);
+        } else if (message instanceof Cutoff cutoff) {
+            output.appendSyntax("{\"type\":\"cutoff\",\"question\":").appendNumber(cutoff.question());
+            output.appendSyntax(",\"cutoff_us\":")
+                    .appendNumber(cutoff.cutoffMicros())
+                    .appendSyntax("}");
+        } else if (message instanceof Refusal refusal) {
+            output.appendSyntax("{\"type\":\"refusal\",\"question\":").appendNumber(refusal.question());
+            output.appendSyntax(",\"reason\":").appendString(refusal.reason());
+            output.appendSyntax(",\"detail\":").appendString(refusal.detail()).appendSyntax("}");
+        } else if (message instanceof Welcome welcome) {
+            appendWelcome(welcome, output);
+        } else if (message instanceof FrameError error) {
+            output.appendSyntax("{\"type\":\"error\",\"code\":").appendString(error.code());
+            output.appendSyntax(",\"detail\":").appendString(error.detail()).appendSyntax("}");
+        } else if (message instanceof Unknown unknown) {
+            output.appendSyntax("{\"type\":").appendString(unknown.type()).appendSyntax("}");
+        } else {
+            throw new IllegalArgumentException("no encoding for " + message.getClass());
         }
     }
 
