@@ -9,6 +9,8 @@ export const CONNECTION_NOTICES = {
   connected: { title: 'Connected', severity: 'success' },
   reconnecting: { title: 'Reconnecting', severity: 'warning' },
   left: { title: 'Disconnected', severity: 'failure', detail: 'You left the room.' },
+  closed: { title: 'Disconnected', severity: 'failure', detail: 'Reload to play again.' },
+  removed: { title: 'Removed', severity: 'failure', detail: 'The host removed you or closed the room.' },
   replaced: {
     title: 'Playing elsewhere',
     severity: 'failure',

@@ -1,25 +1,34 @@
+import { AttemptBackoff } from './attempt-backoff.js';
 import { Connection } from './connection.js';
+import { EndpointProber } from './endpoint-prober.js';
+/** @import { EndpointList } from './endpoint-list.js' */
 /** @import { ClientMessage, Join, ServerMessage } from './messages.js' */
 
 const MAX_CONNECTION_COUNT = 3;
-const HEDGE_OVERDUE_MS = 1000;
-const DISCARD_OVERDUE_MS = 6000;
-const MAX_DISCARD_OVERDUE_MS = 24_000;
-const MIN_PROOF_INTERVAL_MS = 1000;
 const CHECK_INTERVAL_MS = 100;
-const INITIAL_BACKOFF_MS = 100;
-const MAX_BACKOFF_MS = 1000;
+const MIN_PROOF_INTERVAL_MS = 1000;
+/** Covers TCP, TLS, the upgrade and the join on a 900 ms link. */
+const INITIAL_JOIN_TIMEOUT_MS = 4000;
+const JOIN_TIMEOUT_MARGIN_MS = 1000;
+const MAX_JOIN_TIMEOUT_MS = 8000;
+const INITIAL_UNPROBED_DIAL_DELAY_MS = 4000;
+/** Exceeds the 120 s for which Firefox remembers a failed handshake. */
+const MAX_UNPROBED_DIAL_DELAY_MS = 128_000;
+const SLOW_HANDSHAKE_MS = 600;
 
 const CLOSE_CODE_LEAVE = 1000;
 const CLOSE_CODE_KEEP_SEAT = 4000;
-const CLOSE_CODE_BAD_TOKEN = 4001;
+const CLOSE_CODE_UNAUTHORIZED = 4001;
+const CLOSE_CODE_TRY_NEXT_ENDPOINT = 4002;
 const CLOSE_CODE_REPLACED = 4003;
+const REMOVAL_REASONS = ['removed', 'banned', 'room_closed'];
 
-/** @typedef {'left' | 'replaced' | 'unauthorized'} FinalState */
+/** @typedef {'left' | 'closed' | 'replaced' | 'unauthorized' | 'removed'} FinalState */
 /** @typedef {'connecting' | 'connected' | 'reconnecting' | FinalState} ConnectionState */
+/** @typedef {'off' | 'slow_links' | 'always'} StandbyMode */
 
 /**
- * @typedef {object} Session
+ * @typedef {object} PoolListener
  * @property {() => Join} createJoin
  * @property {() => boolean} isReplaced Whether a newer session of this player is known to exist.
  * @property {() => boolean} isSettled Whether no question is open and no answer awaits its reply.
@@ -27,38 +36,42 @@ const CLOSE_CODE_REPLACED = 4003;
  * @property {(state: ConnectionState) => void} onStateChange
  */
 
-/** The connections of one session: reconnects with backoff, and hedges when every connection is overdue. */
+/** The connections of one session. Implements the policy of scenarios/reconnect/README.md. */
 export class ConnectionPool {
   /** @type {ConnectionState} */
   state = 'connecting';
-  /** @type {Set<Connection>} */
-  #connections = new Set();
+  isStopped = false;
+  closeReason = '';
+  /** @type {Connection[]} Oldest first. Replaced, not mutated, so a loop may discard its elements. */
+  #connections = [];
   #endpoints;
-  #session;
-  #lastEndpoint = '';
-  #failureCount = 0;
-  #discardOverdueMs = DISCARD_OVERDUE_MS;
-  /** @type {Map<Connection, number>} The first ping of each connection since the last join or open question. */
+  #standbyMode;
+  #listener;
+  #backoff = new AttemptBackoff();
+  #prober = new EndpointProber((endpoint, isAvailable) => this.#handleProbeResult(endpoint, isAvailable));
+  #joinTimeoutMs = INITIAL_JOIN_TIMEOUT_MS;
+  #unprobedDialDelayMs = INITIAL_UNPROBED_DIAL_DELAY_MS;
+  #lastHandshakeMs = 0;
+  /** @type {Map<Connection, number>} The first ping of each connection since the last dial or open question. */
   #firstPingTimesMs = new Map();
-  #isStopped = false;
   #lastCheckAtMs = performance.now();
-  #checkTimer = setInterval(() => this.#checkOverdueConnections(), CHECK_INTERVAL_MS);
+  #checkTimer = setInterval(() => {
+    this.#applyPolicy();
+    this.#lastCheckAtMs = performance.now();
+  }, CHECK_INTERVAL_MS);
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #backoffTimer;
 
   /**
-   * @param {string[]} endpoints
-   * @param {Session} session
+   * @param {EndpointList} endpoints
+   * @param {StandbyMode} standbyMode
+   * @param {PoolListener} listener
    */
-  constructor(endpoints, session) {
+  constructor(endpoints, standbyMode, listener) {
     this.#endpoints = endpoints;
-    this.#session = session;
-    this.#openConnection();
-  }
-
-  /** @param {string[]} endpoints */
-  setEndpoints(endpoints) {
-    this.#endpoints = [...new Set(endpoints)];
+    this.#standbyMode = standbyMode;
+    this.#listener = listener;
+    this.#applyPolicy();
   }
 
   /**
@@ -73,37 +86,148 @@ export class ConnectionPool {
 
   /** @param {FinalState} state */
   stop(state) {
-    if (this.#isStopped) return;
-    this.#isStopped = true;
+    if (this.isStopped) return;
+    this.isStopped = true;
     clearInterval(this.#checkTimer);
     clearTimeout(this.#backoffTimer);
+    this.#prober.cancelProbes();
     for (const connection of this.#connections) {
       connection.close(state === 'left' ? CLOSE_CODE_LEAVE : CLOSE_CODE_KEEP_SEAT);
     }
-    this.#connections.clear();
+    this.#connections = [];
     this.#setState(state);
   }
 
-  #openConnection() {
-    if (this.#session.isReplaced()) this.stop('replaced');
-    if (this.#isStopped || this.#connections.size >= MAX_CONNECTION_COUNT) return;
-    this.#lastEndpoint = this.#selectNextEndpoint();
+  /** Runs after every event and timer. */
+  #applyPolicy() {
+    if (this.isStopped) return;
+    if (this.#listHealthyConnections().some((connection) => connection.isWelcomed)) {
+      this.#discardConnections((connection) => connection.isMoving);
+    }
+    const demand = this.#getDemand();
+    if (demand === 'none') this.#prober.cancelProbes();
+    else this.#startAttemptWhenDue(demand === 'standby');
+
+    if (this.#connections.some((connection) => connection.isWelcomed && !this.#isOverdue(connection))) {
+      this.#setState('connected');
+    } else if (this.state === 'connected') {
+      this.#setState('reconnecting');
+    }
+  }
+
+  /** Returns which kind of connection the session lacks. */
+  #getDemand() {
+    const healthy = this.#listHealthyConnections();
+    if (healthy.length === 0) return 'active';
+    return this.#usesStandby() && healthy.length === 1 && healthy[0].isWelcomed ? 'standby' : 'none';
+  }
+
+  #usesStandby() {
+    if (this.#standbyMode === 'slow_links') return this.#lastHandshakeMs >= SLOW_HANDSHAKE_MS;
+    return this.#standbyMode === 'always';
+  }
+
+  /** @param {boolean} isForStandby */
+  #startAttemptWhenDue(isForStandby) {
+    const candidates = this.#listCandidates(isForStandby);
+    if (candidates.length === 0) return;
+    if (this.#backoff.getRemainingMs(isForStandby) <= 0) {
+      this.#backoff.recordAttempt();
+      this.#startAttempt(candidates, isForStandby);
+    }
+    clearTimeout(this.#backoffTimer);
+    this.#backoffTimer = setTimeout(() => this.#applyPolicy(), Math.ceil(this.#backoff.getRemainingMs(isForStandby)));
+  }
+
+  /**
+   * @param {string[]} candidates
+   * @param {boolean} isForStandby
+   */
+  #startAttempt(candidates, isForStandby) {
+    const directEndpoint = candidates.find((endpoint) => !this.#needsProbe(endpoint));
+    if (directEndpoint) {
+      this.#dialEndpoint(directEndpoint);
+    } else if (!isForStandby && performance.now() - this.#prober.startedAtMs >= this.#unprobedDialDelayMs) {
+      // The page's Content-Security-Policy may block probes. The delay grows faster than Firefox's own (1.5 times).
+      this.#unprobedDialDelayMs = Math.min(2 * this.#unprobedDialDelayMs, MAX_UNPROBED_DIAL_DELAY_MS);
+      this.#dialEndpoint(candidates[0], { isOverdue: true });
+    } else {
+      this.#endpoints.recordUse(candidates[0]);
+      this.#prober.probeEndpoint(candidates[0]);
+    }
+  }
+
+  /** @param {boolean} isForStandby */
+  #listCandidates(isForStandby) {
+    return this.#endpoints.listCandidates().filter((endpoint) => !isForStandby || !this.#isInUse(endpoint));
+  }
+
+  /** @param {string} endpoint */
+  #isInUse(endpoint) {
+    return this.#connections.some((connection) => connection.endpoint === endpoint);
+  }
+
+  /**
+   * Whether a dial would probably fail, or would cost a connection that may still work.
+   * @param {string} endpoint
+   */
+  #needsProbe(endpoint) {
+    return (
+      this.#endpoints.hasFailed(endpoint) ||
+      (this.#isInUse(endpoint) && this.#endpoints.size > 1) ||
+      this.#connections.some((connection) => !connection.isOpen) ||
+      this.#connections.length >= MAX_CONNECTION_COUNT
+    );
+  }
+
+  /**
+   * @param {string} endpoint
+   * @param {boolean} isAvailable
+   */
+  #handleProbeResult(endpoint, isAvailable) {
+    if (!isAvailable) this.#endpoints.recordFailure(endpoint);
+    else if (this.#listCandidates(this.#getDemand() === 'standby').includes(endpoint)) this.#dialEndpoint(endpoint);
+    this.#applyPolicy();
+  }
+
+  /** @param {string} endpoint */
+  #dialEndpoint(endpoint, { isOverdue = false } = {}) {
+    if (this.#listener.isReplaced()) return this.stop('replaced');
+    this.#prober.cancelProbes();
+    this.#freeConnectionSlot();
+    this.#endpoints.recordUse(endpoint);
     /** @type {Connection} */
-    const connection = new Connection(this.#lastEndpoint, {
-      onOpen: () => connection.send(this.#session.createJoin()),
+    const connection = new Connection(endpoint, isOverdue ? 0 : this.#joinTimeoutMs, {
+      onOpen: () => {
+        this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
+        connection.send(this.#listener.createJoin());
+      },
+      onJoin: () => this.#handleJoin(performance.now() - connection.dialedAtMs),
       onMessage: (message) => this.#handleMessage(connection, message),
-      onClose: (code) => this.#handleClose(connection, code),
+      onClose: (code, reason) => this.#handleClose(connection, code, reason),
     });
-    this.#connections.add(connection);
+    this.#connections = [...this.#connections, connection];
     this.#firstPingTimesMs.clear();
   }
 
-  /** Round robin that prefers an unused endpoint. A used one may be a load balancer, so it is worth a second join. */
-  #selectNextEndpoint() {
-    const startIndex = this.#endpoints.indexOf(this.#lastEndpoint) + 1;
-    const candidates = [...this.#endpoints.slice(startIndex), ...this.#endpoints.slice(0, startIndex)];
-    const usedEndpoints = [...this.#connections].map((connection) => connection.endpoint);
-    return candidates.find((endpoint) => !usedEndpoints.includes(endpoint)) ?? candidates[0];
+  #freeConnectionSlot() {
+    // A browser would queue the new handshake behind a pending one to the same address (RFC 6455, section 4.1).
+    this.#discardConnections((connection) => !connection.isOpen);
+    if (this.#connections.length < MAX_CONNECTION_COUNT) return;
+    const [lastActive] = this.#connections
+      .filter((connection) => connection.isWelcomed)
+      .sort((left, right) => right.lastFrameAtMs - left.lastFrameAtMs);
+    const [longestOverdue] = this.#connections
+      .filter((connection) => connection !== lastActive)
+      .sort((left, right) => left.overdueAtMs - right.overdueAtMs);
+    this.#discardConnections((connection) => connection === longestOverdue);
+  }
+
+  /** @param {number} durationMs The time from the dial to the welcome. */
+  #handleJoin(durationMs) {
+    this.#joinTimeoutMs = Math.min(INITIAL_JOIN_TIMEOUT_MS, durationMs + JOIN_TIMEOUT_MARGIN_MS);
+    this.#unprobedDialDelayMs = INITIAL_UNPROBED_DIAL_DELAY_MS;
+    this.#endpoints.recordWelcome();
   }
 
   /**
@@ -111,11 +235,13 @@ export class ConnectionPool {
    * @param {ServerMessage} message
    */
   #handleMessage(connection, message) {
+    if (message.type === 'welcome' || message.type === 'move') this.#endpoints.setAnnounced(message.endpoints);
+    if (message.type === 'move') this.#endpoints.excludeEndpoint(connection.endpoint);
     if (connection.isWelcomed) this.#setState('connected');
-    if (message.type === 'welcome') this.#discardOverdueMs = DISCARD_OVERDUE_MS;
-    if (!this.#isStopped) this.#session.onMessage(message);
-    if (!this.#session.isSettled()) this.#firstPingTimesMs.clear();
-    else if (message.type === 'ping') this.#closeSurplusConnections(connection);
+    if (!this.isStopped) this.#listener.onMessage(message);
+    if (!this.#listener.isSettled()) this.#firstPingTimesMs.clear();
+    else if (message.type === 'ping' && !connection.isMoving) this.#closeSurplusConnections(connection);
+    this.#applyPolicy();
   }
 
   /**
@@ -127,64 +253,49 @@ export class ConnectionPool {
     const firstPingAtMs = this.#firstPingTimesMs.get(connection) ?? performance.now();
     this.#firstPingTimesMs.set(connection, firstPingAtMs);
     if (performance.now() - firstPingAtMs < MIN_PROOF_INTERVAL_MS) return;
-    for (const other of this.#connections) {
-      if (other !== connection) this.#discardConnection(other);
+    const standby = this.#usesStandby()
+      ? this.#listHealthyConnections().find((other) => other.endpoint !== connection.endpoint)
+      : undefined;
+    this.#discardConnections((other) => other !== connection && other !== standby);
+  }
+
+  /** @param {(connection: Connection) => boolean} predicate */
+  #discardConnections(predicate) {
+    for (const connection of this.#connections.filter(predicate)) {
+      connection.close(CLOSE_CODE_KEEP_SEAT);
+      this.#removeConnection(connection);
+      // With a fixed timeout, no join would complete while the link or the server's queue is slower than that.
+      if (!connection.isWelcomed) this.#joinTimeoutMs = Math.min(2 * this.#joinTimeoutMs, MAX_JOIN_TIMEOUT_MS);
     }
   }
 
   /** @param {Connection} connection */
-  #discardConnection(connection) {
-    connection.close(CLOSE_CODE_KEEP_SEAT);
-    this.#connections.delete(connection);
+  #removeConnection(connection) {
+    this.#connections = this.#connections.filter((other) => other !== connection);
+    this.#endpoints.recordUse(connection.endpoint);
+    if (!connection.isWelcomed) this.#endpoints.recordFailure(connection.endpoint);
   }
 
   /**
    * @param {Connection} connection
    * @param {number} code
+   * @param {string} reason
    */
-  #handleClose(connection, code) {
-    if (!this.#connections.delete(connection)) return;
-    if (code === CLOSE_CODE_BAD_TOKEN) return this.stop('unauthorized');
-    if (code === CLOSE_CODE_REPLACED) return this.stop('replaced');
-
-    // A connection that ends right after its welcome counts as a failure; otherwise it would cause a busy loop.
-    if (connection.isWelcomed && performance.now() - connection.createdAtMs > MAX_BACKOFF_MS) this.#failureCount = 0;
-    clearTimeout(this.#backoffTimer);
-    this.#backoffTimer = undefined;
-    if (this.#failureCount > 0) this.#startBackoff();
-    this.#failureCount++;
-    this.#ensureResponsiveConnection();
-  }
-
-  #startBackoff() {
-    const backoffMs = Math.min(MAX_BACKOFF_MS, INITIAL_BACKOFF_MS * 2 ** (this.#failureCount - 1));
-    const jitteredBackoffMs = backoffMs * (0.5 + Math.random() / 2);
-    this.#backoffTimer = setTimeout(() => {
-      this.#backoffTimer = undefined;
-      this.#ensureResponsiveConnection();
-    }, jitteredBackoffMs);
-  }
-
-  #checkOverdueConnections() {
-    for (const connection of this.#connections) {
-      if (this.#getOverdueMs(connection) >= (connection.isWelcomed ? DISCARD_OVERDUE_MS : this.#discardOverdueMs)) {
-        this.#discardConnection(connection);
-        // With a fixed timeout, no join would complete while the server's queue is longer than that.
-        if (!connection.isWelcomed) {
-          this.#discardOverdueMs = Math.min(1.5 * this.#discardOverdueMs, MAX_DISCARD_OVERDUE_MS);
-        }
-      }
+  #handleClose(connection, code, reason) {
+    if (!this.#connections.includes(connection)) return;
+    this.#removeConnection(connection);
+    const isTokenRenewed = reason === 'token_expired' && connection.token !== this.#listener.createJoin().token;
+    if (code === CLOSE_CODE_UNAUTHORIZED && !isTokenRenewed) {
+      this.closeReason = reason;
+      this.stop(REMOVAL_REASONS.includes(reason) ? 'removed' : 'unauthorized');
     }
-    this.#ensureResponsiveConnection();
-    this.#lastCheckAtMs = performance.now();
+    if (code === CLOSE_CODE_REPLACED) this.stop('replaced');
+    if (code === CLOSE_CODE_TRY_NEXT_ENDPOINT) this.#endpoints.excludeEndpoint(connection.endpoint);
+    this.#applyPolicy();
   }
 
-  #ensureResponsiveConnection() {
-    const responsive = [...this.#connections].filter((connection) => this.#getOverdueMs(connection) < HEDGE_OVERDUE_MS);
-    if (this.state === 'connected' && !responsive.some((connection) => connection.isWelcomed)) {
-      this.#setState('reconnecting');
-    }
-    if (responsive.length === 0 && this.#backoffTimer === undefined) this.#openConnection();
+  #listHealthyConnections() {
+    return this.#connections.filter((connection) => !connection.isMoving && !this.#isOverdue(connection));
   }
 
   /**
@@ -192,14 +303,14 @@ export class ConnectionPool {
    * check therefore counts only up to `CHECK_INTERVAL_MS`; the next check counts the rest.
    * @param {Connection} connection
    */
-  #getOverdueMs(connection) {
-    return Math.min(performance.now(), this.#lastCheckAtMs + CHECK_INTERVAL_MS) - connection.frameDueAtMs;
+  #isOverdue(connection) {
+    return Math.min(performance.now(), this.#lastCheckAtMs + CHECK_INTERVAL_MS) >= connection.overdueAtMs;
   }
 
   /** @param {ConnectionState} state */
   #setState(state) {
     if (state === this.state) return;
     this.state = state;
-    this.#session.onStateChange(state);
+    this.#listener.onStateChange(state);
   }
 }

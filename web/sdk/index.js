@@ -1,8 +1,11 @@
 export { joinRoom, Player } from './player.js';
 
 /** @typedef {import('./player.js').PlayerOptions} PlayerOptions */
-/** @typedef {import('./player.js').PlayerEvents} PlayerEvents */
+/** @typedef {import('./session.js').PlayerEvents} PlayerEvents */
 /** @typedef {import('./connection-pool.js').ConnectionState} ConnectionState */
+/** @typedef {import('./connection-pool.js').StandbyMode} StandbyMode */
+/** @typedef {import('./round-summary.js').RoundSummary} RoundSummary */
+/** @typedef {import('./round.js').PassCause} PassCause */
 /** @typedef {import('./messages.js').Welcome} Welcome */
 /** @typedef {import('./messages.js').Prompt} Prompt */
 /** @typedef {import('./messages.js').Answer} Answer */
@@ -12,4 +15,6 @@ export { joinRoom, Player } from './player.js';
 /** @typedef {import('./messages.js').Refusal} Refusal */
 /** @typedef {import('./messages.js').RefusalReason} RefusalReason */
 /** @typedef {import('./messages.js').Ruling} Ruling */
+/** @typedef {import('./messages.js').RankingEntry} RankingEntry */
+/** @typedef {import('./messages.js').Judgement} Judgement */
 /** @typedef {import('./messages.js').ProtocolError} ProtocolError */

@@ -13,7 +13,7 @@
  * @property {unknown} prompt The host's JSON value.
  * @property {number} answer_window_ms
  * @property {number} [elapsed_us] Age of the question, for a session that joined after it opened.
- * @property {boolean} [eligible] `false` if the player is excluded from this question.
+ * @property {boolean} [eligible] `false` if the player is excluded from this question, or is a spectator.
  */
 
 /**
@@ -22,7 +22,13 @@
  * @property {number} [rank]
  * @property {number} [reaction_us]
  * @property {RefusalReason} [reason]
+ * @property {string} [choice]
+ * @property {boolean} [correct] Absent without an answer key.
+ * @property {false} [eligible] Present for an excluded player or a spectator.
+ * @property {true} [passed]
  */
+
+/** @typedef {{rank: number, player_id: string, reaction_us: number, correct?: boolean}} RankingEntry */
 
 /**
  * @typedef {object} Ruling
@@ -31,17 +37,46 @@
  * @property {string} digest
  * @property {string | null} winner
  * @property {number} ranked_count
- * @property {{rank: number, player_id: string, reaction_us: number}[]} top The first 10 ranking entries.
+ * @property {number} [cutoff_us]
+ * @property {string} [close_reason] `voided` if the host voided the open question.
+ * @property {RankingEntry} [winner_entry]
+ * @property {RankingEntry[]} top The first 10 ranking entries.
  * @property {Outcome} you
  */
 
-/** @typedef {{type: 'welcome', room_id: string, player_id: string, endpoints: string[]}} Welcome */
+/**
+ * A question's outcome after the host voided it or disqualified a player.
+ * @typedef {object} Judgement
+ * @property {'outcome'} type
+ * @property {number} question
+ * @property {number} judgement_count
+ * @property {boolean} voided
+ * @property {string | null} winner
+ * @property {RankingEntry} [winner_entry]
+ * @property {string[]} disqualified Only the recipient, and players in the ruling's `top` or `winner_entry`.
+ */
+
+/**
+ * @typedef {object} Welcome
+ * @property {'welcome'} type
+ * @property {string} room_id
+ * @property {string} player_id
+ * @property {string[]} endpoints
+ * @property {string} [endpoint] The serving node's own endpoint.
+ * @property {'spectator'} [role]
+ */
+
+/** @typedef {{type: 'recap', question: number, prompt: unknown, choice?: string, late?: boolean}} Recap */
+/** @typedef {{type: 'move', endpoints: string[]}} Move */
 /** @typedef {{type: 'ping', id: number, next_ms: number}} Ping */
 /** @typedef {{type: 'cutoff', question: number, cutoff_us: number}} Cutoff */
 /** @typedef {{type: 'receipt', question: number, reaction_us: number}} Receipt */
 /** @typedef {{type: 'refusal', question: number, reason: RefusalReason, detail: string}} Refusal */
 /** @typedef {{type: 'error', code: string, detail: string}} ProtocolError */
-/** @typedef {Welcome | Ping | Prompt | Cutoff | Receipt | Refusal | Ruling | ProtocolError} ServerMessage */
+/**
+ * @typedef {Welcome | Move | Ping | Prompt | Recap | Cutoff | Receipt | Refusal | Ruling | Judgement
+ *   | ProtocolError} ServerMessage
+ */
 
 /** @typedef {{type: 'join', token: string, session_id: string}} Join */
 /** @typedef {{type: 'pong', id: number}} Pong */

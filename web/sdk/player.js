@@ -1,12 +1,10 @@
-import { ConnectionPool } from './connection-pool.js';
-import { Outbox } from './outbox.js';
-import { Round } from './round.js';
-import { SeatStore } from './seat-store.js';
-import { checkChoice, checkEndpoints, checkInputEvent, checkToken } from './validation.js';
-/** @import { ConnectionState } from './connection-pool.js' */
-/** @import * as Messages from './messages.js' */
-
-const DEDUPLICATION_WINDOW_SIZE = 32;
+import { bindElement } from './answer-binding.js';
+import { EndpointList } from './endpoint-list.js';
+import { Session } from './session.js';
+import { checkChoice, checkEndpoints, checkInputEvent, checkKeys, checkStandbyMode, checkToken } from './validation.js';
+/** @import { ConnectionState, StandbyMode } from './connection-pool.js' */
+/** @import { RoundSummary } from './round-summary.js' */
+/** @import { PlayerEvents, SessionOptions } from './session.js' */
 
 /**
  * An element of the host API's `tokens` array is a valid value.
@@ -14,21 +12,9 @@ const DEDUPLICATION_WINDOW_SIZE = 32;
  * @property {string} token
  * @property {string[]} endpoints WebSocket URLs, best first.
  * @property {boolean} [discoverEndpoints] Whether to also use the endpoints that the server announces. Default `true`.
- */
-
-/**
- * Event names and payloads.
- * @typedef {object} PlayerEvents
- * @property {ConnectionState} state
- * @property {Messages.Welcome} welcome
- * @property {Messages.Prompt} prompt The listener must write the prompt to the DOM before it returns.
- * @property {Messages.Cutoff} cutoff
- * @property {Messages.Answer} answer
- * @property {Messages.Pass} pass
- * @property {Messages.Receipt} receipt
- * @property {Messages.Refusal} refusal
- * @property {Messages.Ruling} ruling
- * @property {Messages.ProtocolError} error
+ * @property {StandbyMode} [standby] When to hold a connection to a second node. It saves a whole reconnect (4 round
+ *   trips) when a node fails, but doubles the session's frames, so the default is `off`. Turn it on if the cluster has
+ *   spare capacity; see journal/reconnect-policy.md.
  */
 
 /**
@@ -39,44 +25,39 @@ export function joinRoom(options) {
   return new Player(options);
 }
 
-/** One session of one player. */
+/** A player or spectator in one room. */
 export class Player {
-  // crypto.randomUUID() is unavailable on http: origins other than localhost.
-  #sessionId = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36)).join('-');
   #events = new EventTarget();
-  #outbox = new Outbox((answer) => this.#pool.send(answer));
   #token;
-  #configuredEndpoints;
-  #discoversEndpoints;
-  /** @type {ConnectionPool} */
-  #pool;
-  /** @type {SeatStore | undefined} Set by the first welcome. */
-  #store;
-  /** @type {Round | undefined} */
-  #round;
-  #lastRuledQuestion = 0;
-  /** @type {string[]} */
-  #recentEventKeys = [];
+  /** @type {SessionOptions} */
+  #sessionOptions;
+  #session;
 
   /** @param {PlayerOptions} options */
-  constructor({ token, endpoints, discoverEndpoints = true }) {
+  constructor({ token, endpoints, discoverEndpoints = true, standby = 'off' }) {
     checkToken(token);
     checkEndpoints(endpoints);
+    checkStandbyMode(standby);
     this.#token = token;
-    this.#configuredEndpoints = [...endpoints];
-    this.#discoversEndpoints = discoverEndpoints;
-    this.#pool = new ConnectionPool(this.#configuredEndpoints, {
-      createJoin: () => ({ type: 'join', token: this.#token, session_id: this.#sessionId }),
-      isReplaced: () => this.#store?.isReplaced() ?? false,
-      isSettled: () => this.#outbox.isEmpty() && (this.#round?.question ?? 0) <= this.#lastRuledQuestion,
-      onMessage: (message) => this.#handleMessage(message),
-      onStateChange: (state) => this.#handleStateChange(state),
-    });
+    this.#sessionOptions = {
+      endpoints: new EndpointList(endpoints, discoverEndpoints),
+      standby,
+      getToken: () => this.#token,
+      // The payload is frozen because a resent answer must equal the first copy.
+      emitEvent: (name, payload) =>
+        this.#events.dispatchEvent(new CustomEvent(name, { detail: Object.freeze(payload) })),
+    };
+    this.#session = new Session(this.#sessionOptions);
   }
 
   /** @returns {ConnectionState} */
   get state() {
-    return this.#pool.state;
+    return this.#session.state;
+  }
+
+  /** The server's reason for ending the session: `banned`, `removed`, `room_closed`, `token_expired` or free text. */
+  get closeReason() {
+    return this.#session.closeReason;
   }
 
   /**
@@ -93,15 +74,31 @@ export class Player {
   }
 
   /**
-   * Answers the open question with the time from its display to `inputEvent`.
-   * @param {{timeStamp: number}} inputEvent The `pointerdown` or `keydown` event.
+   * Makes `element` answer on a deliberate primary press that began after the display, timed from its start. A touch
+   * answers once it is known not to be a swipe, or at once if the element has `touch-action: none`.
+   * @param {HTMLElement | SVGElement} element
+   * @param {object} [options]
+   * @param {string} [options.choice] At most 128 bytes of UTF-8.
+   * @param {string[]} [options.keys] Page-wide shortcuts, as `KeyboardEvent.key` values in either letter case.
+   * @returns {() => void} A function that removes the binding.
+   */
+  bindAnswer(element, { choice, keys = [] } = {}) {
+    if (!element?.ownerDocument) throw new TypeError(`element must be a DOM element, but is ${element}`);
+    if (choice !== undefined) checkChoice(choice);
+    checkKeys(keys);
+    return bindElement(element, keys, (inputEvent) => this.#session.round?.beginPress(inputEvent.timeStamp, choice));
+  }
+
+  /**
+   * Answers the open question with the time from its display to `inputEvent`. For elements, prefer `bindAnswer`.
+   * @param {{timeStamp: number}} inputEvent The event that began the input.
    * @param {string} [choice] At most 128 bytes of UTF-8.
    * @returns {boolean} `false` if no question is displayed, the player may not answer (again), or the cutoff has passed.
    */
   answer(inputEvent, choice) {
     checkInputEvent(inputEvent);
     if (choice !== undefined) checkChoice(choice);
-    return this.#round?.answer(inputEvent.timeStamp, choice) ?? false;
+    return this.#session.round?.beginPress(inputEvent.timeStamp, choice)?.commit() ?? false;
   }
 
   /**
@@ -109,16 +106,26 @@ export class Player {
    * @returns {boolean} `false` if there is no question that the player may still answer.
    */
   pass() {
-    return this.#round?.pass() ?? false;
+    return this.#session.round?.pass('declined') ?? false;
   }
 
   /** Returns the time until the cutoff, or 0 if there is no question that the player may still answer. */
   getRemainingMs() {
-    return this.#round?.getRemainingMs() ?? 0;
+    return this.#session.round?.getRemainingMs() ?? 0;
   }
 
   /**
-   * Sets the token for future reconnects.
+   * Describes the latest question and the player's part in it, also after a reload.
+   * @param {number} question
+   * @returns {RoundSummary | undefined} `undefined` for any other question.
+   */
+  getRound(question) {
+    const { summary } = this.#session;
+    return summary?.question === question ? summary : undefined;
+  }
+
+  /**
+   * Sets the token for future joins. Call this before the current token expires.
    * @param {string} token A token for the same room and player.
    */
   setToken(token) {
@@ -128,109 +135,18 @@ export class Player {
 
   /** Gives up the seat and ends the session. Do not call this on unload: a reload must keep the seat. */
   leave() {
-    this.#pool.stop('left');
+    this.#session.stop('left');
   }
 
-  /** @param {ConnectionState} state */
-  #handleStateChange(state) {
-    if (state === 'left' || state === 'replaced' || state === 'unauthorized') {
-      this.#round?.close();
-      this.#outbox.clear();
-      this.#store?.releaseSession();
-    }
-    this.#emit('state', state);
+  /** Ends the session and keeps the seat, as a reload does. */
+  close() {
+    this.#session.stop('closed');
   }
 
-  /** @param {Messages.ServerMessage} message */
-  #handleMessage(message) {
-    switch (message.type) {
-      case 'welcome':
-        this.#handleWelcome(message);
-        break;
-      case 'prompt':
-        this.#handlePrompt(message);
-        break;
-      case 'cutoff':
-        if (this.#findRound(message.question)?.lowerCutoff(message.cutoff_us)) this.#emit('cutoff', message);
-        break;
-      case 'receipt':
-      case 'refusal':
-        this.#outbox.acknowledge(message.question);
-        this.#store?.recordReply(message.question);
-        this.#handleDecision(message);
-        break;
-      case 'ruling':
-        this.#lastRuledQuestion = Math.max(this.#lastRuledQuestion, message.question);
-        this.#handleDecision(message);
-        break;
-      case 'error':
-        this.#outbox.clear();
-        this.#emit('error', message);
-        break;
-    }
-  }
-
-  /** @param {Messages.Welcome} welcome */
-  #handleWelcome(welcome) {
-    this.#outbox.flush();
-    if (this.#discoversEndpoints) this.#pool.setEndpoints([...welcome.endpoints, ...this.#configuredEndpoints]);
-    if (this.#store) return;
-    this.#store = new SeatStore(welcome, this.#sessionId);
-    // After a restart of the whole cluster, a new session gets no prompt that would trigger the resend.
-    const saved = this.#store.loadRound();
-    if (saved?.submission?.type === 'answer' && !saved.hasReply) this.#outbox.add(saved.submission);
-    this.#emit('welcome', welcome);
-  }
-
-  /** @param {Messages.Prompt} prompt */
-  #handlePrompt(prompt) {
-    const { question } = prompt;
-    if (question <= Math.max(this.#lastRuledQuestion, this.#round?.question ?? 0)) {
-      const submission = this.#findRound(question)?.submission;
-      if (submission) this.#pool.send(submission);
-      return;
-    }
-    this.#round?.close();
-    const round = new Round(prompt, this.#store?.loadRound(), {
-      onDisplay: () => {
-        this.#pool.send({ type: 'displayed', question });
-        this.#store?.saveRound(round.createSnapshot());
-      },
-      onSubmit: (submission) => {
-        if (submission.type === 'answer') this.#outbox.add(submission);
-        else this.#pool.send(submission);
-        this.#store?.saveRound(round.createSnapshot());
-        this.#emit(submission.type, submission);
-      },
-    });
-    this.#round = round;
-    this.#emit('prompt', prompt);
-    round.start();
-  }
-
-  /**
-   * Closes the round, which another session may have answered, and emits `message` unless it is a duplicate.
-   * @param {Messages.Receipt | Messages.Refusal | Messages.Ruling} message
-   */
-  #handleDecision(message) {
-    this.#findRound(message.question)?.close();
-    const key = `${message.type}:${message.question}`;
-    if (this.#recentEventKeys.includes(key)) return;
-    this.#recentEventKeys = [...this.#recentEventKeys, key].slice(-DEDUPLICATION_WINDOW_SIZE);
-    this.#emit(message.type, message);
-  }
-
-  /** @param {number} question */
-  #findRound(question) {
-    return this.#round?.question === question ? this.#round : undefined;
-  }
-
-  /**
-   * @template {keyof PlayerEvents} Name
-   * @param {Name} name
-   * @param {PlayerEvents[Name]} payload Frozen, because a resent answer must equal the first copy.
-   */
-  #emit(name, payload) {
-    this.#events.dispatchEvent(new CustomEvent(name, { detail: Object.freeze(payload) }));
+  /** In a final state, starts a new session with the same listeners and bindings. It replaces any other session. */
+  rejoin() {
+    if (!this.#session.isStopped) return;
+    this.#session = new Session(this.#sessionOptions);
+    this.#sessionOptions.emitEvent('state', this.state);
   }
 }

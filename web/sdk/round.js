@@ -7,30 +7,41 @@ const ANIMATION_FRAME_TIMEOUT_MS = 1000;
 /** An input event is dispatched after its `timeStamp`, so the pass waits this long for one from before the cutoff. */
 const INPUT_DISPATCH_GRACE_MS = 25;
 
+/** @typedef {'declined' | 'window' | 'cutoff'} PassCause `cutoff` means that a faster answer ended the window early. */
+/** @typedef {Pass & {cause: PassCause}} PassEvent */
+
+/**
+ * An input whose reaction time is fixed, but which may not be an answer. Exactly one function must be called.
+ * @typedef {object} Press
+ * @property {() => boolean} commit Returns whether an answer was submitted.
+ * @property {() => void} cancel
+ */
+
 /**
  * What a later session needs to continue a round.
  * @typedef {object} RoundSnapshot
  * @property {number} question
  * @property {number} [originEpochMs] The `Date.now()` time of a reaction of 0.
- * @property {Answer | Pass} [submission]
+ * @property {Answer | PassEvent} [submission]
  * @property {boolean} [hasReply] Whether the server has sent a receipt or refusal.
  */
 
 /**
  * @typedef {object} RoundListener
  * @property {() => void} onDisplay
- * @property {(submission: Answer | Pass) => void} onSubmit Called at most once.
+ * @property {(submission: Answer | PassEvent) => void} onSubmit Called at most once.
  */
 
 /** Times one question from its display to one answer or pass. */
 export class Round {
-  /** @type {Answer | Pass | undefined} */
+  /** @type {Answer | PassEvent | undefined} */
   submission;
   #prompt;
   #listener;
   #previous;
   #cutoffUs;
   #isOpen;
+  #pendingPressCount = 0;
   #receivedAtMs = performance.now();
   /** @type {{atMs: number, stopwatch: Stopwatch} | undefined} */
   #display;
@@ -67,26 +78,34 @@ export class Round {
   }
 
   /**
+   * Measures the reaction. The pass at the cutoff waits until the press is committed or canceled.
    * @param {number} inputAtMs
    * @param {string | undefined} choice
-   * @returns {boolean} Whether an answer was submitted.
+   * @returns {Press | undefined} `undefined` if the round was not open and displayed at `inputAtMs`.
    */
-  answer(inputAtMs, choice) {
-    if (!this.#isOpen || !this.#display || inputAtMs < this.#display.atMs) return false;
+  beginPress(inputAtMs, choice) {
+    if (!this.#isOpen || !this.#display || inputAtMs < this.#display.atMs) return undefined;
     const reactionUs = Math.round(this.#display.stopwatch.getElapsedMs(inputAtMs) * 1000);
-    if (reactionUs > this.#cutoffUs) {
-      this.pass();
-      return false;
-    }
-    const { question, stamp } = this.#prompt;
-    this.#submit({ type: 'answer', question, stamp, reaction_us: reactionUs, choice });
-    return true;
+    this.#pendingPressCount++;
+    return {
+      commit: () => {
+        this.#pendingPressCount--;
+        return this.#submitAnswer(reactionUs, choice);
+      },
+      cancel: () => {
+        this.#pendingPressCount--;
+        this.#schedulePass();
+      },
+    };
   }
 
-  /** @returns {boolean} Whether a pass was submitted. */
-  pass() {
+  /**
+   * @param {PassCause} cause
+   * @returns {boolean} Whether a pass was submitted.
+   */
+  pass(cause) {
     if (!this.#isOpen) return false;
-    this.#submit({ type: 'pass', question: this.question });
+    this.#submit({ type: 'pass', question: this.question, cause });
     return true;
   }
 
@@ -114,6 +133,26 @@ export class Round {
   createSnapshot() {
     const originEpochMs = this.#display?.stopwatch.getOriginEpochMs();
     return { question: this.question, originEpochMs, submission: this.submission };
+  }
+
+  /**
+   * @param {number} reactionUs
+   * @param {string | undefined} choice
+   */
+  #submitAnswer(reactionUs, choice) {
+    if (!this.#isOpen) return false;
+    if (reactionUs > this.#cutoffUs) {
+      this.#passAtCutoff();
+      return false;
+    }
+    const { question, stamp } = this.#prompt;
+    this.#submit({ type: 'answer', question, stamp, reaction_us: reactionUs, choice });
+    return true;
+  }
+
+  #passAtCutoff() {
+    if (this.#pendingPressCount > 0) return;
+    this.pass(this.#cutoffUs < this.#prompt.answer_window_ms * 1000 ? 'cutoff' : 'window');
   }
 
   /** @param {number} displayedAtMs */
@@ -147,10 +186,13 @@ export class Round {
   #schedulePass() {
     if (!this.#isOpen || !this.#display) return;
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.pass(), Math.max(0, this.#getTimeToCutoffMs() + INPUT_DISPATCH_GRACE_MS));
+    this.#timer = setTimeout(
+      () => this.#passAtCutoff(),
+      Math.max(0, this.#getTimeToCutoffMs() + INPUT_DISPATCH_GRACE_MS),
+    );
   }
 
-  /** @param {Answer | Pass} submission */
+  /** @param {Answer | PassEvent} submission */
   #submit(submission) {
     this.close();
     this.submission = submission;

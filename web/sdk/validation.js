@@ -15,6 +15,20 @@ export function checkEndpoints(endpoints) {
   }
 }
 
+/** @param {string} standby */
+export function checkStandbyMode(standby) {
+  if (!['off', 'slow_links', 'always'].includes(standby)) {
+    throw new RangeError(`standby must be "off", "slow_links" or "always", but is ${JSON.stringify(standby)}`);
+  }
+}
+
+/** @param {string[]} keys */
+export function checkKeys(keys) {
+  if (!Array.isArray(keys) || keys.some((key) => typeof key !== 'string')) {
+    throw new TypeError(`keys must be an array of KeyboardEvent.key strings, but is ${JSON.stringify(keys)}`);
+  }
+}
+
 /** @param {{timeStamp: number}} inputEvent */
 export function checkInputEvent(inputEvent) {
   const timeStamp = inputEvent?.timeStamp;

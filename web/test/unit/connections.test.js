@@ -22,6 +22,7 @@ for (const code of [1001, 1006, 4002, 4004]) {
     const browser = new FakeBrowser(context);
     const { player, socket, events } = browser.joinPlayer();
     player.setToken('renewed');
+    browser.advanceTime(100);
     socket.closeFromServer(code);
     const nextSocket = browser.getLastSocket().acceptJoin();
     assert.equal(nextSocket.url, ENDPOINTS[1]);
@@ -46,26 +47,20 @@ for (const { code, expectedState } of [
   });
 }
 
-for (const { random, isWelcomed, expectedDelaysMs } of [
-  { random: 0, isWelcomed: false, expectedDelaysMs: [0, 50, 100, 200, 400, 500, 500] },
-  { random: 1, isWelcomed: false, expectedDelaysMs: [0, 100, 200, 400, 800, 1000, 1000] },
-  { random: 1, isWelcomed: true, expectedDelaysMs: [0, 100, 200, 400, 800, 1000, 1000] },
-]) {
-  test(`backs off with Math.random()=${random} and isWelcomed=${isWelcomed}`, (context) => {
-    const browser = new FakeBrowser(context);
-    context.mock.method(Math, 'random', () => random);
-    browser.joinPlayer();
-    const delaysMs = expectedDelaysMs.map(() => {
-      const socket = browser.getLastSocket();
-      const closedAtMs = browser.monotonicMs;
-      if (isWelcomed) socket.acceptJoin();
-      socket.closeFromServer();
-      while (browser.getLastSocket() === socket && browser.monotonicMs < closedAtMs + 2000) browser.advanceTime(1);
-      return browser.monotonicMs - closedAtMs;
-    });
-    assert.deepEqual(delaysMs, expectedDelaysMs);
+test('jitter shortens the backoff to half at most', (context) => {
+  const browser = new FakeBrowser(context);
+  context.mock.method(Math, 'random', () => 0);
+  browser.joinPlayer();
+  const expectedDelaysMs = [50, 100, 200, 400, 500, 500];
+  const delaysMs = expectedDelaysMs.map(() => {
+    const socket = browser.getLastSocket().acceptJoin();
+    const closedAtMs = browser.monotonicMs;
+    socket.closeFromServer();
+    while (browser.getLastSocket() === socket && browser.monotonicMs < closedAtMs + 2000) browser.advanceTime(1);
+    return browser.monotonicMs - closedAtMs;
   });
-}
+  assert.deepEqual(delaysMs, expectedDelaysMs);
+});
 
 test('hedges when a promised frame is 1 s overdue, and keeps the first connection', (context) => {
   const browser = new FakeBrowser(context);
@@ -126,16 +121,6 @@ test('closes a hedged connection after two pings between questions, and not duri
   assert.deepEqual([socket.clientCloseCode, hedgeSocket.clientCloseCode], [undefined, 4000]);
 });
 
-test('waits longer for each join while none completes', (context) => {
-  const browser = new FakeBrowser(context);
-  browser.joinPlayer().socket.closeFromServer();
-  browser.advanceTime(7500);
-  assert.equal(browser.sockets[1].clientCloseCode, 4000);
-  const laterSocket = browser.getLastSocket();
-  browser.advanceTime(12_000);
-  assert.equal(laterSocket.clientCloseCode, undefined);
-});
-
 test('reads queued frames before it times out a connection after the page was frozen', (context) => {
   const browser = new FakeBrowser(context);
   const { socket, events } = browser.joinPlayer({ nextMs: 2000 });
@@ -151,8 +136,10 @@ test('uses announced endpoints unless discoverEndpoints is false', (context) => 
   const browser = new FakeBrowser(context);
   const endpoints = ['wss://proxy.test/v1/play'];
   browser.joinPlayer({ endpoints }).socket.closeFromServer();
+  browser.advanceTime(100);
   assert.equal(browser.getLastSocket().url, ENDPOINTS[0]);
   browser.joinPlayer({ endpoints, discoverEndpoints: false }).socket.closeFromServer();
+  browser.advanceTime(100);
   assert.equal(browser.sockets.length, 4);
   assert.equal(browser.getLastSocket().url, endpoints[0]);
 });
@@ -178,6 +165,7 @@ test('resends a pass when the prompt is repeated', (context) => {
   const browser = new FakeBrowser(context);
   const { player, socket } = browser.startRound();
   player.pass();
+  browser.advanceTime(100);
   socket.closeFromServer();
   const nextSocket = browser.getLastSocket().acceptJoin();
   nextSocket.deliverPrompt();
@@ -225,6 +213,7 @@ test('reports an exception from the WebSocket constructor and joins the next end
   Object.assign(globalThis, { reportError, WebSocket: RestrictedWebSocket });
   joinRoom({ token: 'token', endpoints: ENDPOINTS });
   await Promise.resolve();
+  browser.advanceTime(100);
   assert.equal(browser.getLastSocket().url, ENDPOINTS[1]);
   assert.equal(reportError.mock.callCount(), 1);
 });

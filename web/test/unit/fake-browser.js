@@ -26,6 +26,7 @@ class FakeSocket extends EventTarget {
 
   /** @param {number} code */
   close(code) {
+    if (this.readyState > FakeSocket.OPEN) return;
     this.readyState = 2;
     this.clientCloseCode = code;
   }
@@ -35,9 +36,14 @@ class FakeSocket extends EventTarget {
     return this.sentMessages.filter((message) => message.type === type);
   }
 
-  acceptJoin({ nextMs = 60_000, endpoints = ENDPOINTS } = {}) {
+  completeHandshake() {
+    if (this.readyState === FakeSocket.OPEN) return;
     this.readyState = FakeSocket.OPEN;
     this.dispatchEvent(new Event('open'));
+  }
+
+  acceptJoin({ nextMs = 60_000, endpoints = ENDPOINTS } = {}) {
+    this.completeHandshake();
     this.deliver({ type: 'welcome', room_id: 'room', player_id: 'ada', endpoints });
     this.deliver({ type: 'ping', id: 1, next_ms: nextMs });
     return this;
@@ -58,9 +64,9 @@ class FakeSocket extends EventTarget {
     this.deliver({ type: 'ruling', question, digest: '00', winner: null, ranked_count: 0, top: [], you });
   }
 
-  closeFromServer(code = 1006) {
+  closeFromServer(code = 1006, reason = '') {
     this.readyState = 3;
-    this.dispatchEvent(Object.assign(new Event('close'), { code }));
+    this.dispatchEvent(Object.assign(new Event('close'), { code, reason }));
   }
 }
 
@@ -95,6 +101,8 @@ export class FakeBrowser {
   storage = new FakeStorage();
   /** @type {FakeSocket[]} */
   sockets = [];
+  /** @type {{url: string, isPending: boolean, respond: (status: number) => void}[]} */
+  probes = [];
   /** @type {FrameRequestCallback[]} */
   #frameCallbacks = [];
   #timers;
@@ -109,6 +117,7 @@ export class FakeBrowser {
     Object.assign(globalThis, {
       document: this.document,
       localStorage: this.storage,
+      fetch: (/** @type {string} */ url, /** @type {RequestInit} */ { signal }) => this.#startProbe(url, signal),
       requestAnimationFrame: (/** @type {FrameRequestCallback} */ callback) => this.#frameCallbacks.push(callback),
       WebSocket: class extends FakeSocket {
         /** @param {string} url */
@@ -117,6 +126,28 @@ export class FakeBrowser {
           sockets.push(this);
         }
       },
+    });
+  }
+
+  /**
+   * @param {string} url
+   * @param {RequestInit['signal']} signal
+   */
+  #startProbe(url, signal) {
+    return new Promise((resolve, reject) => {
+      const probe = {
+        url,
+        isPending: true,
+        respond(/** @type {number} */ status) {
+          probe.isPending = false;
+          resolve({ status });
+        },
+      };
+      signal?.addEventListener('abort', () => {
+        probe.isPending = false;
+        reject(signal.reason);
+      });
+      this.probes.push(probe);
     });
   }
 
@@ -157,6 +188,7 @@ export class FakeBrowser {
       receipt: [],
       refusal: [],
       ruling: [],
+      judgement: [],
       error: [],
     };
     for (const [name, payloads] of /** @type {[keyof PlayerEvents, unknown[]][]} */ (Object.entries(events))) {

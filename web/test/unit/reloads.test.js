@@ -61,6 +61,7 @@ test('an old tab that missed close code 4003 does not take the seat back', (cont
   const browser = new FakeBrowser(context);
   const oldTab = browser.joinPlayer();
   const newTab = browser.joinPlayer();
+  browser.advanceTime(100);
   oldTab.socket.closeFromServer();
   assert.equal(oldTab.player.state, 'replaced');
   assert.equal(browser.sockets.length, 2);

@@ -1,0 +1,203 @@
+import { ConnectionPool } from './connection-pool.js';
+import { Outbox } from './outbox.js';
+import { Round } from './round.js';
+import { updateSummary } from './round-summary.js';
+import { SeatStore } from './seat-store.js';
+/** @import { ConnectionState, FinalState, StandbyMode } from './connection-pool.js' */
+/** @import { EndpointList } from './endpoint-list.js' */
+/** @import { PassEvent } from './round.js' */
+/** @import { RoundSummary } from './round-summary.js' */
+/** @import * as Messages from './messages.js' */
+
+const DEDUPLICATION_WINDOW_SIZE = 32;
+
+/**
+ * @typedef {object} SessionOptions
+ * @property {EndpointList} endpoints
+ * @property {StandbyMode} standby
+ * @property {() => string} getToken
+ * @property {<Name extends keyof PlayerEvents>(name: Name, payload: PlayerEvents[Name]) => void} emitEvent
+ */
+
+/**
+ * Event names and payloads.
+ * @typedef {object} PlayerEvents
+ * @property {ConnectionState} state
+ * @property {Messages.Welcome} welcome
+ * @property {Messages.Prompt} prompt The listener must write the prompt to the DOM before it returns.
+ * @property {Messages.Cutoff} cutoff
+ * @property {Messages.Answer} answer
+ * @property {PassEvent} pass
+ * @property {Messages.Receipt} receipt
+ * @property {Messages.Refusal} refusal
+ * @property {Messages.Ruling} ruling
+ * @property {Messages.Judgement} judgement
+ * @property {Messages.ProtocolError} error
+ */
+
+/** The protocol state that belongs to one `session_id`. */
+export class Session {
+  // crypto.randomUUID() is unavailable on http: origins other than localhost.
+  #sessionId = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36)).join('-');
+  #outbox = new Outbox((answer) => this.#pool.send(answer));
+  #emitEvent;
+  /** @type {ConnectionPool} */
+  #pool;
+  /** @type {SeatStore | undefined} Set by the first welcome. */
+  #store;
+  /** @type {Round | undefined} */
+  round;
+  /** @type {RoundSummary | undefined} */
+  summary;
+  #lastRuledQuestion = 0;
+  /** @type {Map<number, number>} The highest `judgement_count` of each judged question. */
+  #judgementCounts = new Map();
+  /** @type {string[]} */
+  #recentEventKeys = [];
+
+  /** @param {SessionOptions} options */
+  constructor({ endpoints, standby, getToken, emitEvent }) {
+    this.#emitEvent = emitEvent;
+    this.#pool = new ConnectionPool(endpoints, standby, {
+      createJoin: () => ({ type: 'join', token: getToken(), session_id: this.#sessionId }),
+      isReplaced: () => this.#store?.isReplaced() ?? false,
+      isSettled: () => this.#outbox.isEmpty() && (this.round?.question ?? 0) <= this.#lastRuledQuestion,
+      onMessage: (message) => this.#handleMessage(message),
+      onStateChange: (state) => this.#handleStateChange(state),
+    });
+  }
+
+  /** @returns {ConnectionState} */
+  get state() {
+    return this.#pool.state;
+  }
+
+  get closeReason() {
+    return this.#pool.closeReason;
+  }
+
+  get isStopped() {
+    return this.#pool.isStopped;
+  }
+
+  /** @param {FinalState} state */
+  stop(state) {
+    this.#pool.stop(state);
+  }
+
+  /** @param {ConnectionState} state */
+  #handleStateChange(state) {
+    if (this.isStopped) {
+      this.round?.close();
+      this.#outbox.clear();
+      this.#store?.releaseSession();
+    }
+    this.#emitEvent('state', state);
+  }
+
+  /** @param {Messages.ServerMessage} message */
+  #handleMessage(message) {
+    switch (message.type) {
+      case 'welcome':
+        this.#handleWelcome(message);
+        break;
+      case 'prompt':
+        this.#handlePrompt(message);
+        break;
+      case 'recap':
+        this.#handleRecap(message);
+        break;
+      case 'outcome':
+        this.#handleJudgement(message);
+        break;
+      case 'cutoff':
+        if (this.#findRound(message.question)?.lowerCutoff(message.cutoff_us)) this.#emitEvent('cutoff', message);
+        break;
+      case 'receipt':
+      case 'refusal':
+        this.#outbox.acknowledge(message.question);
+        this.#store?.recordReply(message.question);
+        this.#handleDecision(message);
+        break;
+      case 'ruling':
+        this.#lastRuledQuestion = Math.max(this.#lastRuledQuestion, message.question);
+        this.#handleDecision(message);
+        break;
+      case 'error':
+        this.#outbox.clear();
+        this.#emitEvent('error', message);
+        break;
+    }
+  }
+
+  /** @param {Messages.Welcome} welcome */
+  #handleWelcome(welcome) {
+    this.#outbox.flush();
+    if (this.#store) return;
+    this.#store = new SeatStore(welcome, this.#sessionId);
+    // After a restart of the whole cluster, a new session gets no prompt that would trigger the resend.
+    const saved = this.#store.loadRound();
+    if (saved?.submission?.type === 'answer' && !saved.hasReply) this.#outbox.add(saved.submission);
+    this.#emitEvent('welcome', welcome);
+  }
+
+  /** @param {Messages.Recap} recap */
+  #handleRecap(recap) {
+    this.summary = updateSummary(this.summary, recap);
+    const submission = this.#store?.loadRound()?.submission;
+    if (submission && !this.round) this.summary = updateSummary(this.summary, submission);
+  }
+
+  /** @param {Messages.Judgement} judgement */
+  #handleJudgement(judgement) {
+    if (judgement.judgement_count <= (this.#judgementCounts.get(judgement.question) ?? 0)) return;
+    this.#judgementCounts.set(judgement.question, judgement.judgement_count);
+    this.#emitEvent('judgement', judgement);
+  }
+
+  /** @param {Messages.Prompt} prompt */
+  #handlePrompt(prompt) {
+    const { question } = prompt;
+    if (question <= Math.max(this.#lastRuledQuestion, this.round?.question ?? 0)) {
+      const submission = this.#findRound(question)?.submission;
+      if (submission) this.#pool.send(submission.type === 'pass' ? { type: 'pass', question } : submission);
+      return;
+    }
+    this.round?.close();
+    const round = new Round(prompt, this.#store?.loadRound(), {
+      onDisplay: () => {
+        this.#pool.send({ type: 'displayed', question });
+        this.#store?.saveRound(round.createSnapshot());
+      },
+      onSubmit: (submission) => {
+        if (submission.type === 'answer') this.#outbox.add(submission);
+        else this.#pool.send({ type: 'pass', question });
+        this.#store?.saveRound(round.createSnapshot());
+        this.summary = updateSummary(this.summary, submission);
+        this.#emitEvent(submission.type, submission);
+      },
+    });
+    this.round = round;
+    this.summary = updateSummary(this.summary, prompt);
+    this.#emitEvent('prompt', prompt);
+    round.start();
+  }
+
+  /**
+   * Closes the round, which another session may have answered, and emits `message` unless it is a duplicate.
+   * @param {Messages.Receipt | Messages.Refusal | Messages.Ruling} message
+   */
+  #handleDecision(message) {
+    this.#findRound(message.question)?.close();
+    const key = `${message.type}:${message.question}`;
+    if (this.#recentEventKeys.includes(key)) return;
+    this.#recentEventKeys = [...this.#recentEventKeys, key].slice(-DEDUPLICATION_WINDOW_SIZE);
+    this.summary = updateSummary(this.summary, message);
+    this.#emitEvent(message.type, message);
+  }
+
+  /** @param {number} question */
+  #findRound(question) {
+    return this.round?.question === question ? this.round : undefined;
+  }
+}

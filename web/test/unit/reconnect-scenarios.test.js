@@ -1,0 +1,132 @@
+// Runs the scenario files that the Java client also runs. scenarios/reconnect/README.md has the format.
+import assert from 'node:assert/strict';
+import { readdirSync, readFileSync } from 'node:fs';
+import { test } from 'node:test';
+import { setImmediate as flushMicrotasks } from 'node:timers/promises';
+import { joinRoom } from '../../sdk/index.js';
+import { FakeBrowser } from './fake-browser.js';
+/** @import { TestContext } from 'node:test' */
+/** @import { StandbyMode } from '../../sdk/index.js' */
+
+const SCENARIO_DIRECTORY = new URL('../../../scenarios/reconnect/', import.meta.url);
+const STEP_MS = 100;
+
+const formatEndpoint = (/** @type {string} */ name) => `ws://${name}.test/v1/play`;
+const parseEndpoints = (/** @type {string} */ names) => names.split(',').map(formatEndpoint);
+const getEndpointName = (/** @type {string} */ url) => new URL(url).hostname.split('.')[0];
+
+class ScenarioRunner {
+  /** @type {string[]} */
+  outputs = [];
+  #timeMs = 0;
+  /** @type {Set<unknown>} */
+  #recordedKeys = new Set();
+
+  /**
+   * @param {TestContext} context
+   * @param {string[]} endpoints
+   * @param {StandbyMode} standby
+   */
+  constructor(context, endpoints, standby) {
+    context.mock.method(Math, 'random', () => 1);
+    this.endpoints = endpoints;
+    this.browser = new FakeBrowser(context);
+    this.player = joinRoom({ token: 'token', endpoints, standby });
+  }
+
+  /** @param {number} timeMs */
+  async advanceTo(timeMs) {
+    await this.#recordOutputs();
+    while (this.#timeMs < timeMs) {
+      this.browser.advanceTime(STEP_MS - 1);
+      this.#timeMs += STEP_MS - 1;
+      await this.#recordOutputs();
+      this.browser.advanceTime(1);
+      this.#timeMs++;
+      await this.#recordOutputs();
+    }
+  }
+
+  /** @param {string[]} words */
+  applyInput([name, target, ...args]) {
+    if (name === 'answer') return assert.ok(this.player.answer(this.browser.createInputEvent()));
+    if (name === 'leave') return this.player.leave();
+    if (name === 'probe_success' || name === 'probe_failure') {
+      const probe = this.browser.probes.find(({ url, isPending }) => isPending && getEndpointName(url) === target);
+      assert.ok(probe, `no probe of ${target} is pending at ${this.#timeMs} ms`);
+      return probe.respond(name === 'probe_success' ? 204 : 503);
+    }
+    const socket = this.browser.sockets[Number(target.slice(1)) - 1];
+    assert.ok(socket, `${target} was not dialed by ${this.#timeMs} ms; outputs: ${this.outputs.join(', ')}`);
+    switch (name) {
+      case 'open':
+        return socket.completeHandshake();
+      case 'welcome': {
+        const { endpoint, endpoints } = Object.fromEntries(args.map((arg) => arg.split('=')));
+        socket.completeHandshake();
+        return socket.deliver({
+          type: 'welcome',
+          room_id: 'room',
+          player_id: 'ada',
+          endpoint: endpoint && formatEndpoint(endpoint),
+          endpoints: endpoints ? parseEndpoints(endpoints) : this.endpoints,
+        });
+      }
+      case 'ping':
+        return socket.deliver({ type: 'ping', id: 1, next_ms: Number(args[0]) });
+      case 'move':
+        return socket.deliver({ type: 'move', endpoints: parseEndpoints(args[0]) });
+      case 'close':
+        return socket.closeFromServer(Number(args[0]));
+      case 'prompt':
+        socket.deliverPrompt({ answer_window_ms: 120_000 });
+        return this.browser.renderFrame();
+      case 'receipt':
+        return socket.deliver({ type: 'receipt', question: 1, reaction_us: 0 });
+      case 'ruling':
+        return socket.deliverRuling();
+      default:
+        assert.fail(`unknown input ${name}`);
+    }
+  }
+
+  async #recordOutputs() {
+    await flushMicrotasks();
+    for (const [index, { url, clientCloseCode }] of this.browser.sockets.entries()) {
+      this.#recordOnce(`dial c${index + 1} ${getEndpointName(url)}`);
+      if (clientCloseCode) this.#recordOnce(`close c${index + 1} ${clientCloseCode === 1000 ? 'leave' : 'keep'}`);
+    }
+    for (const probe of this.browser.probes) this.#recordOnce(`probe ${getEndpointName(probe.url)}`, probe);
+  }
+
+  /**
+   * @param {string} output
+   * @param {unknown} key
+   */
+  #recordOnce(output, key = output) {
+    if (!this.#recordedKeys.has(key)) this.outputs.push(`${this.#timeMs} < ${output}`);
+    this.#recordedKeys.add(key);
+  }
+}
+
+for (const fileName of readdirSync(SCENARIO_DIRECTORY).filter((name) => name.endsWith('.txt'))) {
+  test(fileName, async (context) => {
+    const lines = readFileSync(new URL(fileName, SCENARIO_DIRECTORY), 'utf8')
+      .split('\n')
+      .map((line) => line.replace(/#.*/, '').trim().split(/\s+/));
+    const getHeader = (/** @type {string} */ name) => lines.find((words) => words[0] === name)?.slice(1) ?? [];
+    const standby = /** @type {StandbyMode} */ (getHeader('standby')[0] ?? 'off');
+    const runner = new ScenarioRunner(context, getHeader('endpoints').map(formatEndpoint), standby);
+
+    for (const [time, kind, ...words] of lines.filter((words) => /^\d+$/.test(words[0]))) {
+      await runner.advanceTo(Number(time));
+      if (kind === '>') runner.applyInput(words);
+    }
+
+    const expectedOutputs = lines.filter((words) => words[1] === '<').map((words) => words.join(' '));
+    const { compare } = new Intl.Collator('en', { numeric: true });
+    assert.deepEqual(runner.outputs.sort(compare), expectedOutputs.sort(compare));
+    const joins = runner.browser.sockets.flatMap((socket) => socket.getSent('join'));
+    assert.equal(new Set(joins.map((join) => join.session_id)).size, 1);
+  });
+}

@@ -1,0 +1,93 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { FakeBrowser } from './fake-browser.js';
+
+test('close keeps the seat, and a remounted player continues the question', (context) => {
+  const browser = new FakeBrowser(context);
+  const first = browser.startRound();
+  browser.advanceTime(400);
+  first.player.close();
+  assert.deepEqual([first.socket.clientCloseCode, first.player.state], [4000, 'closed']);
+
+  const { player, events } = browser.startRound({ elapsed_us: 300_000 });
+  browser.advanceTime(100);
+  player.answer(browser.createInputEvent());
+  browser.advanceTime(11_000);
+  assert.equal(events.answer[0].reaction_us, 500_000);
+  assert.deepEqual(first.socket.getSent('pass'), []);
+});
+
+test('rejoin takes the seat back in a new session, and restores the answer of the other tab', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket, events } = browser.startRound();
+  player.rejoin();
+  assert.equal(browser.sockets.length, 1);
+  const otherTab = browser.startRound();
+  socket.closeFromServer(4003);
+  browser.advanceTime(300);
+  otherTab.player.answer(browser.createInputEvent(), 'b');
+
+  player.rejoin();
+  const nextSocket = browser.getLastSocket().acceptJoin();
+  nextSocket.deliverPrompt({ elapsed_us: 300_000 });
+
+  assert.deepEqual(events.state, ['connected', 'replaced', 'connecting', 'connected']);
+  assert.notEqual(nextSocket.getSent('join')[0].session_id, socket.getSent('join')[0].session_id);
+  assert.equal(events.answer[0].choice, 'b');
+});
+
+for (const [reason, expectedState] of [
+  ['banned', 'removed'],
+  ['removed', 'removed'],
+  ['room_closed', 'removed'],
+  ['token_expired', 'unauthorized'],
+]) {
+  test(`stops in state ${expectedState} after close reason ${reason}`, (context) => {
+    const browser = new FakeBrowser(context);
+    const { player, socket } = browser.joinPlayer();
+    socket.closeFromServer(4001, reason);
+    browser.advanceTime(3000);
+    assert.deepEqual([player.state, player.closeReason, browser.sockets.length], [expectedState, reason, 1]);
+  });
+}
+
+test('joins again with the renewed token when the first one expires', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket } = browser.joinPlayer();
+  player.setToken('renewed');
+  socket.closeFromServer(4001, 'token_expired');
+  browser.advanceTime(100);
+  assert.equal(browser.getLastSocket().acceptJoin().getSent('join')[0].token, 'renewed');
+  assert.equal(player.state, 'connected');
+});
+
+test('emits a judgement only if its judgement_count is the highest of its question', (context) => {
+  const { socket, events } = new FakeBrowser(context).joinPlayer();
+  for (const key of ['1:2', '1:1', '2:1', '1:2', '1:3']) {
+    const [question, judgement_count] = key.split(':').map(Number);
+    socket.deliver({ type: 'outcome', question, judgement_count });
+  }
+  const keys = events.judgement.map(({ question, judgement_count }) => `${question}:${judgement_count}`);
+  assert.deepEqual(keys, ['1:2', '2:1', '1:3']);
+});
+
+test('getRound restores the prompt, choice and late refusal from a recap', (context) => {
+  const { player, socket, events } = new FakeBrowser(context).joinPlayer();
+  socket.deliver({ type: 'recap', question: 1, prompt: 'Go', choice: 'b', late: true });
+  socket.deliverRuling();
+  const expectedRound = { question: 1, prompt: 'Go', eligible: true, answer: { choice: 'b' }, refusalReason: 'late' };
+  assert.deepEqual([player.getRound(1), player.getRound(2), events.prompt], [expectedRound, undefined, []]);
+});
+
+for (const cause of ['declined', 'window', 'cutoff']) {
+  test(`reports the pass cause ${cause}, also after a reload`, (context) => {
+    const browser = new FakeBrowser(context);
+    const { player, socket, events } = browser.startRound({ answer_window_ms: 500 });
+    if (cause === 'declined') player.pass();
+    if (cause === 'cutoff') socket.deliver({ type: 'cutoff', question: 1, cutoff_us: 200_000 });
+    browser.advanceTime(600);
+    const reloaded = browser.joinPlayer();
+    reloaded.socket.deliver({ type: 'recap', question: 1, prompt: 'Go' });
+    assert.deepEqual([events.pass[0].cause, reloaded.player.getRound(1)?.passCause], [cause, cause]);
+  });
+}
