@@ -2,6 +2,7 @@ package io.fairbuzz.client.host;
 
 import io.fairbuzz.protocol.host.FeedPage;
 import io.fairbuzz.protocol.host.HostLimits;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +33,8 @@ public final class FeedConsumer implements AutoCloseable {
         void handlePage(String partition, FeedPage page) throws Exception;
     }
 
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService executor =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("feed-consumer", true));
     private final HostClient client;
     private final Map<String, String> cursors;
     private final PageHandler handler;
@@ -54,7 +57,11 @@ public final class FeedConsumer implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
-        executor.close();
+        try {
+            executor.awaitTermination(Long.MAX_VALUE, TimeUnit.DAYS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private Duration discoverPartitions(Set<String> startedPartitions) throws Exception {
@@ -83,7 +90,7 @@ public final class FeedConsumer implements AutoCloseable {
             Duration delay = Duration.ZERO;
             while (!executor.isShutdown()) {
                 try {
-                    Thread.sleep(delay);
+                    Thread.sleep(delay.toMillis());
                     delay = step.call();
                 } catch (InterruptedException e) {
                     return;

@@ -1,14 +1,12 @@
 package io.fairbuzz.client.host;
 
+import io.fairbuzz.client.net.Dialer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -19,13 +17,14 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,60 +35,66 @@ final class NodeConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     /** Shorter than the server's idle timeout, so that a request does not race with the server's close. */
     private static final int IDLE_TIMEOUT_SECONDS = 50;
 
+    /** A connection that has owed a response for this long takes no more requests, since they would wait behind it. */
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final Queue<CompletableFuture<HostResponse>> pendingResponses = new ArrayDeque<>();
-    private final ChannelFuture connectFuture;
+    private final EventLoop eventLoop;
+    private final Future<Channel> connectFuture;
+    private long lastProgressNanos;
     private boolean isExclusive;
 
-    NodeConnection(EventLoop eventLoop, String host, int port, @Nullable SslContext tlsContext) {
-        connectFuture = new Bootstrap()
-                .group(eventLoop)
-                .channel(NioSocketChannel.class)
-                .handler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        if (tlsContext != null) {
-                            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc(), host, port));
-                        }
-                        channel.pipeline()
-                                .addLast(
-                                        new FlushConsolidationHandler(MAX_PIPELINE_DEPTH, true),
-                                        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-                                        new HttpClientCodec(),
-                                        new HttpObjectAggregator(MAX_RESPONSE_BYTES),
-                                        NodeConnection.this);
-                    }
-                })
-                .connect(host, port);
+    NodeConnection(EventLoop eventLoop, URI url, @Nullable SslContext tlsContext) {
+        this.eventLoop = eventLoop;
+        this.connectFuture = new Dialer(
+                        new Bootstrap().group(eventLoop).channel(NioSocketChannel.class),
+                        url,
+                        tlsContext,
+                        new FlushConsolidationHandler(MAX_PIPELINE_DEPTH, true),
+                        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                        new HttpClientCodec(),
+                        new HttpObjectAggregator(MAX_RESPONSE_BYTES),
+                        this)
+                .openChannel();
     }
 
-    ChannelFuture getCloseFuture() {
-        return connectFuture.channel().closeFuture();
+    boolean isClosed() {
+        return connectFuture.isSuccess() ? !connectFuture.getNow().isOpen() : connectFuture.isDone();
     }
 
     boolean canSend(boolean isPipelined) {
-        return connectFuture.channel().isOpen()
-                && (pendingResponses.isEmpty()
-                        || (isPipelined && !isExclusive && pendingResponses.size() < MAX_PIPELINE_DEPTH));
+        return pendingResponses.isEmpty()
+                || (isPipelined
+                        && !isExclusive
+                        && pendingResponses.size() < MAX_PIPELINE_DEPTH
+                        && System.nanoTime() - lastProgressNanos < STALL_NANOS);
     }
 
+    /** Canceling the result closes the connection. */
     CompletableFuture<HostResponse> sendRequest(FullHttpRequest request, boolean isPipelined, long timeoutMs) {
+        if (pendingResponses.isEmpty()) {
+            lastProgressNanos = System.nanoTime();
+        }
         CompletableFuture<HostResponse> response = new CompletableFuture<>();
         pendingResponses.add(response);
         isExclusive = !isPipelined;
-        Channel channel = connectFuture.channel();
-        Future<?> timer = channel.eventLoop()
-                .schedule(
-                        () -> abortConnection(new SocketTimeoutException("no response within " + timeoutMs + " ms")),
-                        timeoutMs,
-                        TimeUnit.MILLISECONDS);
-        response.whenComplete((_, _) -> timer.cancel(false));
+        Future<?> timer = eventLoop.schedule(
+                () -> abortConnection(new SocketTimeoutException("no response within " + timeoutMs + " ms")),
+                timeoutMs,
+                TimeUnit.MILLISECONDS);
+        response.whenComplete((result, failure) -> {
+            timer.cancel(false);
+            if (response.isCancelled()) {
+                abortConnection(failure);
+            }
+        });
         // Listeners run in the order of their registration, which keeps requests in the order of pendingResponses.
         connectFuture.addListener(connected -> {
             if (!connected.isSuccess()) {
                 abortConnection(connected.cause());
                 return;
             }
-            channel.writeAndFlush(request).addListener(written -> {
+            connectFuture.getNow().writeAndFlush(request).addListener(written -> {
                 if (!written.isSuccess()) {
                     abortConnection(written.cause());
                 }
@@ -105,6 +110,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<FullHttpResponse>
             return;
         }
         CompletableFuture<HostResponse> pendingResponse = pendingResponses.remove();
+        lastProgressNanos = System.nanoTime();
         if (!HttpUtil.isKeepAlive(response)) {
             context.close();
         }
@@ -131,7 +137,11 @@ final class NodeConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     private void abortConnection(Throwable cause) {
         List<CompletableFuture<HostResponse>> failedResponses = List.copyOf(pendingResponses);
         pendingResponses.clear();
-        connectFuture.channel().close();
+        if (connectFuture.isSuccess()) {
+            connectFuture.getNow().close();
+        } else {
+            connectFuture.cancel(false);
+        }
         failedResponses.forEach(response -> response.completeExceptionally(cause));
     }
 }

@@ -45,8 +45,8 @@ final class NodePool {
         penaltyEndNanos = System.nanoTime() + FAILURE_PENALTY_NANOS;
     }
 
-    CompletableFuture<HostResponse> sendCall(HostCall call) {
-        NodeConnection connection = acquireConnection(call.isPipelined());
+    CompletableFuture<HostResponse> sendCall(HostCall call, boolean isPipelined) {
+        NodeConnection connection = acquireConnection(isPipelined);
         if (connection == null) {
             return CompletableFuture.failedFuture(
                     new IOException("all " + MAX_CONNECTION_COUNT + " connections to " + url + " are busy"));
@@ -59,10 +59,11 @@ final class NodePool {
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, call.body().length);
         return connection.sendRequest(
-                request, call.isPipelined(), options.attemptTimeout().toMillis() + call.waitMs());
+                request, isPipelined, options.attemptTimeout().toMillis() + call.waitMs());
     }
 
     private @Nullable NodeConnection acquireConnection(boolean isPipelined) {
+        connections.removeIf(NodeConnection::isClosed);
         for (NodeConnection connection : connections) {
             if (connection.canSend(isPipelined)) {
                 return connection;
@@ -71,11 +72,8 @@ final class NodePool {
         if (connections.size() >= MAX_CONNECTION_COUNT) {
             return null;
         }
-        int defaultPort = tlsContext == null ? 80 : 443;
-        NodeConnection connection = new NodeConnection(
-                eventLoop, url.getHost(), url.getPort() < 0 ? defaultPort : url.getPort(), tlsContext);
+        NodeConnection connection = new NodeConnection(eventLoop, url, tlsContext);
         connections.add(connection);
-        connection.getCloseFuture().addListener(_ -> connections.remove(connection));
         return connection;
     }
 }

@@ -2,20 +2,22 @@ package io.fairbuzz.client.host;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -31,8 +33,7 @@ final class RetryingTransport implements AutoCloseable {
     private static final long BACKOFF_STEP_MS = 50;
     private static final long MAX_BACKOFF_MS = 500;
 
-    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("host-client", true), NioIoHandler.newFactory());
+    private final EventLoopGroup group = new NioEventLoopGroup(1, new DefaultThreadFactory("host-client", true));
     private final EventLoop eventLoop = group.next();
     private final List<NodePool> pools = new ArrayList<>();
     private final Set<CompletableFuture<HostResponse>> unfinishedResults = ConcurrentHashMap.newKeySet();
@@ -53,7 +54,8 @@ final class RetryingTransport implements AutoCloseable {
 
     CompletableFuture<HostResponse> sendOnce(int nodeIndex, HostCall call) {
         NodePool pool = pools.get(nodeIndex);
-        return CompletableFuture.completedFuture(call).thenComposeAsync(pool::sendCall, eventLoop);
+        return CompletableFuture.completedFuture(call)
+                .thenComposeAsync(unused -> pool.sendCall(call, call.isPipelined()), eventLoop);
     }
 
     CompletableFuture<HostResponse> sendWithRetry(HostCall call) {
@@ -73,7 +75,7 @@ final class RetryingTransport implements AutoCloseable {
     private CompletableFuture<HostResponse> startRetryLoop(HostCall call, IntSupplier firstNodeSelector) {
         RetryLoop retryLoop = new RetryLoop(call);
         unfinishedResults.add(retryLoop.result);
-        retryLoop.result.whenComplete((_, _) -> unfinishedResults.remove(retryLoop.result));
+        retryLoop.result.whenComplete((response, failure) -> unfinishedResults.remove(retryLoop.result));
         eventLoop.execute(() -> retryLoop.startAttempt(1, firstNodeSelector.getAsInt()));
         return retryLoop.result;
     }
@@ -112,7 +114,7 @@ final class RetryingTransport implements AutoCloseable {
     }
 
     private static SslContext createTlsContext(@Nullable Path trustedCertificatesFile) {
-        SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+        SslContextBuilder builder = SslContextBuilder.forClient();
         if (trustedCertificatesFile != null) {
             builder.trustManager(trustedCertificatesFile.toFile());
         }
@@ -127,6 +129,10 @@ final class RetryingTransport implements AutoCloseable {
         private final CompletableFuture<HostResponse> result = new CompletableFuture<>();
         private final long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
         private final HostCall call;
+
+        /** The indexes of the URLs at which an attempt is pending or has timed out. */
+        private final BitSet unresponsiveIndexes = new BitSet();
+
         private int attemptCount;
 
         RetryLoop(HostCall call) {
@@ -139,26 +145,46 @@ final class RetryingTransport implements AutoCloseable {
                 return;
             }
             attemptCount = attempt;
-            CompletableFuture.completedFuture(call)
-                    .thenCompose(pools.get(nodeIndex)::sendCall)
-                    .whenComplete((response, failure) -> {
-                        if (failure != null) {
-                            pools.get(nodeIndex).recordFailure();
-                        }
-                        if (failure == null && (!response.isRetryable() || isExpired())) {
-                            result.complete(response);
-                        } else if (failure != null && isExpired()) {
-                            result.completeExceptionally(failure);
-                        } else {
-                            long maxDelayMs = Math.min(MAX_BACKOFF_MS, BACKOFF_STEP_MS * (attempt - 1));
-                            scheduleSuccessor(
-                                    attempt,
-                                    nodeIndex,
-                                    ThreadLocalRandom.current().nextLong(maxDelayMs + 1));
-                        }
-                    });
+            sendAttempt(nodeIndex).whenComplete((response, failure) -> {
+                if (failure instanceof CancellationException) {
+                    return;
+                }
+                unresponsiveIndexes.set(nodeIndex, failure instanceof SocketTimeoutException);
+                if (failure != null) {
+                    pools.get(nodeIndex).recordFailure();
+                }
+                if (failure == null && (!response.isRetryable() || isExpired())) {
+                    result.complete(response);
+                } else if (failure != null && isExpired()) {
+                    result.completeExceptionally(failure);
+                } else {
+                    long maxDelayMs = Math.min(MAX_BACKOFF_MS, BACKOFF_STEP_MS * (attempt - 1));
+                    scheduleSuccessor(
+                            attempt, nodeIndex, ThreadLocalRandom.current().nextLong(maxDelayMs + 1));
+                }
+            });
             if (call.isHedged() && !isExpired()) {
-                scheduleSuccessor(attempt, nodeIndex, HEDGE_DELAY_MS * attempt);
+                scheduleSuccessor(attempt, nodeIndex, HEDGE_DELAY_MS * Math.min(attempt, pools.size() + 1));
+            }
+        }
+
+        /**
+         * An unresponsive URL may be a proxy that serves pipelined requests in sequence and sends some to a paused node.
+         * So another attempt there has its own connection, where no other request can block it.
+         */
+        private CompletableFuture<HostResponse> sendAttempt(int nodeIndex) {
+            boolean isPipelined = call.isPipelined() && !unresponsiveIndexes.get(nodeIndex);
+            unresponsiveIndexes.set(nodeIndex);
+            try {
+                CompletableFuture<HostResponse> attempt = pools.get(nodeIndex).sendCall(call, isPipelined);
+                if (!isPipelined) {
+                    result.whenCompleteAsync((response, failure) -> attempt.cancel(false), eventLoop);
+                }
+                return attempt;
+            } catch (IllegalArgumentException e) {
+                // Netty rejected a character of the target or of a header, so every attempt would fail.
+                result.completeExceptionally(e);
+                return result;
             }
         }
 
@@ -166,7 +192,7 @@ final class RetryingTransport implements AutoCloseable {
             if (!result.isDone()) {
                 Future<?> timer = eventLoop.schedule(
                         () -> startAttempt(attempt + 1, selectNodeAfter(nodeIndex)), delayMs, TimeUnit.MILLISECONDS);
-                result.whenComplete((_, _) -> timer.cancel(false));
+                result.whenComplete((response, failure) -> timer.cancel(false));
             }
         }
 

@@ -50,7 +50,7 @@ public final class EventLoopScheduler implements Scheduler {
         if (first == null || first.dueMicros() > wakeUpMicros - WAKE_UP_INTERVAL_MICROS) {
             return;
         }
-        long dueMicros = Math.ceilDiv(first.dueMicros(), WAKE_UP_INTERVAL_MICROS) * WAKE_UP_INTERVAL_MICROS;
+        long dueMicros = first.dueMicros() + Math.floorMod(-first.dueMicros(), WAKE_UP_INTERVAL_MICROS);
         wakeUpMicros = dueMicros;
         eventLoop.schedule(() -> runDueTimers(dueMicros), dueMicros - getTimeMicros(), TimeUnit.MICROSECONDS);
     }

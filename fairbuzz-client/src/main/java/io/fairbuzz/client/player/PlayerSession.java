@@ -5,7 +5,8 @@ import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +33,35 @@ public final class PlayerSession {
      * Creates a session that does nothing until {@link #start()}.
      *
      * @param endpoints WebSocket URLs, best first
-     * @param random the source of backoff jitter
      */
     public PlayerSession(
             ClientMessage.Join join,
             List<String> endpoints,
             Connector connector,
             Scheduler scheduler,
-            RandomGenerator random,
             PlayerListener listener) {
+        this(join, endpoints, connector, scheduler, listener, Math::random);
+    }
+
+    /** Draws the backoff jitter from {@code random}, for a reproducible run. */
+    public PlayerSession(
+            ClientMessage.Join join,
+            List<String> endpoints,
+            Connector connector,
+            Scheduler scheduler,
+            SplittableRandom random,
+            PlayerListener listener) {
+        // A method reference would link to RandomGenerator, which Android lacks before API level 35.
+        this(join, endpoints, connector, scheduler, listener, () -> random.nextDouble());
+    }
+
+    private PlayerSession(
+            ClientMessage.Join join,
+            List<String> endpoints,
+            Connector connector,
+            Scheduler scheduler,
+            PlayerListener listener,
+            DoubleSupplier random) {
         this.scheduler = scheduler;
         this.listener = listener;
         this.connections = new SessionConnections(this, join, endpoints, connector, scheduler, random);
@@ -135,29 +156,26 @@ public final class PlayerSession {
     }
 
     void handleMessage(SessionConnections.Entry connection, ServerMessage message) {
-        switch (message) {
-            case ServerMessage.Welcome welcome -> {
-                // A closed question has no repeated prompt that would trigger the resend.
-                questions.forEach(state -> resendIfUnsettled(state, connection));
-                listener.onWelcome(this, welcome);
-            }
-            case ServerMessage.Prompt prompt -> handlePrompt(connection, prompt);
-            case ServerMessage.Cutoff cutoff -> handleCutoff(cutoff);
-            case ServerMessage.Receipt receipt -> {
-                markReplied(receipt.question());
-                listener.onReceipt(receipt);
-            }
-            case ServerMessage.Refusal refusal -> {
-                markReplied(refusal.question());
-                listener.onRefusal(refusal);
-            }
-            case ServerMessage.Ruling ruling -> handleRuling(connection, ruling);
-            case ServerMessage.FrameError error -> {
-                // An error names no question, and an answer is the only frame with content from the caller.
-                questions.forEach(state -> state.replied |= state.isAwaitingReply());
-                listener.onFrameError(error);
-            }
-            case ServerMessage.Ping _, ServerMessage.Unknown _ -> {}
+        if (message instanceof ServerMessage.Prompt prompt) {
+            handlePrompt(connection, prompt);
+        } else if (message instanceof ServerMessage.Receipt receipt) {
+            markReplied(receipt.question());
+            listener.onReceipt(receipt);
+        } else if (message instanceof ServerMessage.Ruling ruling) {
+            handleRuling(connection, ruling);
+        } else if (message instanceof ServerMessage.Cutoff cutoff) {
+            handleCutoff(cutoff);
+        } else if (message instanceof ServerMessage.Refusal refusal) {
+            markReplied(refusal.question());
+            listener.onRefusal(refusal);
+        } else if (message instanceof ServerMessage.Welcome welcome) {
+            // A closed question has no repeated prompt that would trigger the resend.
+            questions.forEach(state -> resendIfUnsettled(state, connection));
+            listener.onWelcome(this, welcome);
+        } else if (message instanceof ServerMessage.FrameError error) {
+            // An error names no question, and an answer is the only frame with content from the caller.
+            questions.forEach(state -> state.replied |= state.isAwaitingReply());
+            listener.onFrameError(error);
         }
     }
 

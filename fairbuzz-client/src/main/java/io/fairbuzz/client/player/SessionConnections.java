@@ -7,7 +7,7 @@ import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.random.RandomGenerator;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The connections of one session: joins, pongs, reconnection with backoff, and hedging. */
@@ -30,7 +30,7 @@ final class SessionConnections {
     private final ClientMessage.Join join;
     private final Connector connector;
     private final Scheduler scheduler;
-    private final RandomGenerator random;
+    private final DoubleSupplier random;
 
     /** Oldest first. */
     private final List<Entry> entries = new ArrayList<>(PlayerProtocol.MAX_CONNECTIONS_PER_SESSION);
@@ -53,7 +53,7 @@ final class SessionConnections {
             List<String> endpoints,
             Connector connector,
             Scheduler scheduler,
-            RandomGenerator random) {
+            DoubleSupplier random) {
         if (endpoints.isEmpty()) {
             throw new IllegalArgumentException("endpoints must not be empty");
         }
@@ -71,10 +71,10 @@ final class SessionConnections {
 
     @Nullable
     String getCurrentEndpoint() {
-        return entries.reversed().stream()
+        return entries.stream()
                 .filter(entry -> entry.welcomed)
                 .map(entry -> entry.endpoint)
-                .findFirst()
+                .reduce((older, newer) -> newer)
                 .orElse(null);
     }
 
@@ -89,7 +89,7 @@ final class SessionConnections {
             entries.stream()
                     .filter(entry -> severalJoined || !entry.welcomed)
                     .min(Comparator.comparingLong(entry -> entry.overdueMicros))
-                    .orElseThrow()
+                    .get()
                     .close(CloseCodes.GOING_AWAY);
         }
         Entry entry = new Entry(selectEndpoint());
@@ -213,7 +213,7 @@ final class SessionConnections {
             failureCount++;
             lastFailureMicros = nowMicros;
         }
-        reconnectMicros = nowMicros + random.nextLong(limitMicros / 2, limitMicros + 1);
+        reconnectMicros = nowMicros + (long) (limitMicros * (1 + random.getAsDouble()) / 2);
         lastFailedEndpoint = entry.endpoint;
         connectIfDue();
     }

@@ -37,7 +37,7 @@ final class TimerQueue {
         if (bucket <= lastSortedBucket) {
             nearestTimers.add(timer);
         } else {
-            laterBuckets.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(timer);
+            laterBuckets.computeIfAbsent(bucket, unused -> new ArrayList<>()).add(timer);
         }
     }
 

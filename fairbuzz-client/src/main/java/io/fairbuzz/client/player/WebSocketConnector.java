@@ -1,5 +1,6 @@
 package io.fairbuzz.client.player;
 
+import io.fairbuzz.client.net.Dialer;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ClientMessageCodec;
 import io.fairbuzz.protocol.player.JsonBuffer;
@@ -22,6 +23,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
@@ -83,21 +85,17 @@ public final class WebSocketConnector implements Connector {
     @Override
     public WebSocketConnection openConnection(String endpoint, Connection.Listener listener) {
         URI uri = URI.create(endpoint);
-        boolean secure = "wss".equalsIgnoreCase(uri.getScheme());
-        int port = uri.getPort() >= 0 ? uri.getPort() : secure ? 443 : 80;
+        SslContext tlsContext = "wss".equalsIgnoreCase(uri.getScheme()) ? getSslContext() : null;
         WebSocketConnection connection = new WebSocketConnection(this, uri, listener);
         ChannelInitializer<Channel> initializer = new ChannelInitializer<>() {
             @Override
-            protected void initChannel(Channel channel) throws SSLException {
-                if (secure) {
-                    channel.pipeline().addLast(getSslContext().newHandler(channel.alloc(), uri.getHost(), port));
-                }
+            protected void initChannel(Channel channel) {
                 channel.pipeline()
                         .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_HANDSHAKE_BYTES))
                         .addLast(HANDLER_NAME, connection);
             }
         };
-        bootstrap.clone().handler(initializer).connect(uri.getHost(), port).addListener(future -> {
+        new Dialer(bootstrap, uri, tlsContext, initializer).openChannel().addListener(future -> {
             if (!future.isSuccess()) {
                 eventLoop.execute(() -> connection.handleFailure(future.cause()));
             }
@@ -138,9 +136,13 @@ public final class WebSocketConnector implements Connector {
         return decoder.decodeMessage(decodeBuffer, length);
     }
 
-    private SslContext getSslContext() throws SSLException {
+    private SslContext getSslContext() {
         if (sslContext == null) {
-            sslContext = SslContextBuilder.forClient().build();
+            try {
+                sslContext = SslContextBuilder.forClient().build();
+            } catch (SSLException e) {
+                throw new UncheckedIOException(e);
+            }
         }
         return sslContext;
     }

@@ -104,6 +104,22 @@ class HostClientTest {
                         .toList());
     }
 
+    /** Like nginx, the JDK's server handles the pipelined requests of a connection in sequence. */
+    @Test
+    void opensQuestionsThroughAProxyThatSendsSomeRequestsToAPausedNode() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        client = new HostClient(startNodes(1, exchange -> {
+                    if (requestCount.getAndIncrement() % 3 != 0) {
+                        sendJson(exchange, 201, Map.of());
+                    }
+                })
+                .withTimeouts(Duration.ofMinutes(5), Duration.ofMinutes(5)));
+        List<CompletableFuture<Boolean>> results = IntStream.range(0, 4)
+                .mapToObj(index -> client.openQuestion("r" + index, 1, QuestionBody.of("?")))
+                .toList();
+        assertThat(results).allMatch(CompletableFuture::join);
+    }
+
     @Test
     void awaitsARulingAndJoinsItsPages() throws Exception {
         List<RankingEntry> entries = List.of(
@@ -122,7 +138,7 @@ class HostClientTest {
 
     @Test
     void failsUnfinishedCallsOnClose() throws IOException {
-        client = new HostClient(startNodes(1, _ -> {}));
+        client = new HostClient(startNodes(1, exchange -> {}));
         CompletableFuture<RoomState> result = client.getRoom("r");
         client.close();
         assertThatThrownBy(result::get).hasMessageContaining("closed");
@@ -144,8 +160,8 @@ class HostClientTest {
         }));
         BlockingQueue<Integer> questions = new SynchronousQueue<>();
         AtomicInteger callCount = new AtomicInteger();
-        try (FeedConsumer _ = FeedConsumer.start(client, Map.of("0", "4"), (_, page) -> {
-            questions.put(page.rulings().getFirst().question());
+        try (FeedConsumer unused = FeedConsumer.start(client, Map.of("0", "4"), (partition, page) -> {
+            questions.put(page.rulings().get(0).question());
             if (callCount.incrementAndGet() == 2) {
                 throw new IOException("injected handler failure");
             }
@@ -157,9 +173,10 @@ class HostClientTest {
 
     private HostClientOptions startNodes(int nodeCount, HttpHandler handler) throws IOException {
         for (int index = 0; index < nodeCount; index++) {
-            servers.add(
-                    HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", handler));
-            servers.getLast().start();
+            HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
+            server.createContext("/", handler);
+            server.start();
+            servers.add(server);
         }
         return HostClientOptions.of(
                 servers.stream()

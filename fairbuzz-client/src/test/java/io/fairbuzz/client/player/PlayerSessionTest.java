@@ -36,7 +36,7 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     @BeforeEach
     void joinRoom() {
         session.start();
-        first = connections.getFirst().completeJoin();
+        first = connections.get(0).completeJoin();
     }
 
     @Test
@@ -66,7 +66,8 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
         assertThat(first.listSubmissions()).containsExactly(new Pass(1));
         assertThat(session.submitAnswer(1, null)).isFalse();
         first.listener.onClose(Connection.ABNORMAL_CLOSURE);
-        assertThat(connections.getLast().completeJoin().listSubmissions()).containsExactly(new Pass(1));
+        assertThat(connections.get(connections.size() - 1).completeJoin().listSubmissions())
+                .containsExactly(new Pass(1));
     }
 
     @Test
@@ -83,7 +84,7 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
         first.receiveRuling(1);
         first.receivePrompt(2, "next", 0);
         first.listener.onClose(CloseCodes.TRY_NEXT_ENDPOINT);
-        FakeConnection second = connections.getLast().completeJoin();
+        FakeConnection second = connections.get(connections.size() - 1).completeJoin();
         advanceMillis(1500);
         second.listener.onMessage(new ServerMessage.Refusal(1, "late", ""));
         advanceMillis(2000);
@@ -125,7 +126,7 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     @Test
     void retriesEndpointsWithSilentConnectionsWhenTheOnlyOtherOneFails() {
         advanceMillis(6000);
-        connections.getLast().listener.onClose(CloseCodes.TRY_NEXT_ENDPOINT);
+        connections.get(connections.size() - 1).listener.onClose(CloseCodes.TRY_NEXT_ENDPOINT);
         advanceMillis(1);
         assertThat(connections).extracting(connection -> connection.endpoint).containsExactly("a", "b", "c", "a");
     }
@@ -148,7 +149,7 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
     void replacesTheLongestDeadConnectionWithoutDelay() {
         for (int failure = 0; failure < 2; failure++) {
             advanceMillis(3000);
-            connections.getLast().completeJoin();
+            connections.get(connections.size() - 1).completeJoin();
         }
         advanceMillis(3000);
         assertThat(listOpenEndpoints()).containsExactly("b", "c", "a");
@@ -191,14 +192,14 @@ class PlayerSessionTest implements Scheduler, PlayerListener {
         List<Long> delaysMicros = new ArrayList<>();
         for (int attempt = 1; attempt <= 30; attempt++) {
             long closedMicros = nowMicros;
-            connections.getLast().listener.onClose(Connection.ABNORMAL_CLOSURE);
+            connections.get(connections.size() - 1).listener.onClose(Connection.ABNORMAL_CLOSURE);
             while (connections.size() == attempt) {
                 advanceMillis(1);
             }
             delaysMicros.add(nowMicros - closedMicros);
-            assertThat(connections.getLast().endpoint).isEqualTo(ENDPOINTS.get(attempt % 3));
+            assertThat(connections.get(connections.size() - 1).endpoint).isEqualTo(ENDPOINTS.get(attempt % 3));
         }
-        assertThat(delaysMicros.getFirst()).isZero();
+        assertThat(delaysMicros.get(0)).isZero();
         Set<Long> saturatedDelaysMicros = new HashSet<>(delaysMicros.subList(10, 30));
         assertThat(saturatedDelaysMicros)
                 .hasSizeGreaterThan(15)

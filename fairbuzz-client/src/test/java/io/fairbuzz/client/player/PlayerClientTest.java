@@ -1,0 +1,159 @@
+package io.fairbuzz.client.player;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.ServerMessage;
+import io.fairbuzz.protocol.player.ServerMessageCodec;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import okhttp3.OkHttpClient;
+import okhttp3.WebSocket;
+import okhttp3.WebSocketListener;
+import okhttp3.mockwebserver.MockResponse;
+import okhttp3.mockwebserver.MockWebServer;
+import okhttp3.tls.HandshakeCertificates;
+import okhttp3.tls.HeldCertificate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs both transports against a WebSocket server with TLS. */
+@Timeout(60)
+class PlayerClientTest implements PlayerListener, Connection.Listener {
+    enum Transport {
+        NETTY,
+        OKHTTP
+    }
+
+    private final MockWebServer server = new MockWebServer();
+    private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    private AbstractPlayerClient client;
+    private String endpoint;
+
+    @AfterEach
+    void closeResources() throws IOException {
+        client.close();
+        server.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void reconnectsAnswersAndLeaves(Transport transport) throws Exception {
+        startServerAndClient(transport, "127.0.0.1");
+        server.enqueue(new MockResponse().setResponseCode(502));
+        enqueueClose(CloseCodes.TRY_NEXT_ENDPOINT);
+        server.enqueue(new MockResponse().withWebSocketUpgrade(new WebSocketListener() {
+            @Override
+            public void onMessage(WebSocket socket, String text) {
+                if (text.contains("\"join\"")) {
+                    sendMessage(socket, new ServerMessage.Welcome("room", "player", List.of(endpoint)));
+                    sendMessage(socket, new ServerMessage.Prompt(1, "stamp", "1", 60_000, 0, true));
+                } else if (text.contains("\"choice\":\"é\"")) {
+                    sendMessage(socket, new ServerMessage.Receipt(1, 250));
+                }
+            }
+
+            @Override
+            public void onClosing(WebSocket socket, int closeCode, String reason) {
+                events.add("server read close " + closeCode);
+                socket.close(closeCode, null);
+            }
+        }));
+        PlayerSession session = client.joinRoom("token", List.of(endpoint), this);
+        assertThat(events.take()).isEqualTo("receipt 1");
+        client.execute(session::leaveRoom);
+        assertThat(events.take()).isEqualTo("server read close 1000");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void reportsAFinalCloseCode(Transport transport) throws Exception {
+        startServerAndClient(transport, "127.0.0.1");
+        enqueueClose(CloseCodes.INVALID_TOKEN);
+        client.joinRoom("token", List.of(endpoint), this);
+        assertThat(events.take()).isEqualTo("session end 4001");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void rejectsATrustedCertificateOfAnotherHost(Transport transport) throws Exception {
+        startServerAndClient(transport, "other.test");
+        enqueueClose(CloseCodes.INVALID_TOKEN);
+        client.execute(() -> client.getConnector().openConnection(endpoint, this));
+        assertThat(events.take()).isEqualTo("close 1006");
+    }
+
+    @Override
+    public void onPrompt(PlayerSession session, ServerMessage.Prompt prompt) {
+        client.scheduleAfter(1000, () -> session.submitAnswer(prompt.question(), "é"));
+    }
+
+    @Override
+    public void onReceipt(ServerMessage.Receipt receipt) {
+        events.add("receipt " + receipt.question());
+    }
+
+    @Override
+    public void onSessionEnd(int closeCode) {
+        events.add("session end " + closeCode);
+    }
+
+    @Override
+    public void onOpen() {
+        events.add("open");
+    }
+
+    @Override
+    public void onMessage(ServerMessage message) {}
+
+    @Override
+    public void onClose(int closeCode) {
+        events.add("close " + closeCode);
+    }
+
+    private void startServerAndClient(Transport transport, String certificateHost) throws IOException {
+        HeldCertificate certificate = new HeldCertificate.Builder()
+                .addSubjectAlternativeName(certificateHost)
+                .build();
+        HandshakeCertificates tls = new HandshakeCertificates.Builder()
+                .heldCertificate(certificate)
+                .addTrustedCertificate(certificate.certificate())
+                .build();
+        server.useHttps(tls.sslSocketFactory(), false);
+        server.start(InetAddress.getLoopbackAddress(), 0);
+        endpoint = "wss://127.0.0.1:" + server.getPort() + "/v1/play";
+        if (transport == Transport.NETTY) {
+            PlayerClient nettyClient = new PlayerClient();
+            nettyClient
+                    .getConnector()
+                    .setSslContext(SslContextBuilder.forClient()
+                            .trustManager(certificate.certificate())
+                            .build());
+            client = nettyClient;
+        } else {
+            client = new OkHttpPlayerClient(new OkHttpClient.Builder()
+                    .sslSocketFactory(tls.sslSocketFactory(), tls.trustManager())
+                    .build());
+        }
+    }
+
+    private void enqueueClose(int closeCode) {
+        server.enqueue(new MockResponse().withWebSocketUpgrade(new WebSocketListener() {
+            @Override
+            public void onMessage(WebSocket socket, String text) {
+                socket.close(closeCode, null);
+            }
+        }));
+    }
+
+    private static void sendMessage(WebSocket socket, ServerMessage message) {
+        socket.send(new String(ServerMessageCodec.encode(message), UTF_8));
+    }
+}
