@@ -14,15 +14,20 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of one JSON object, each kept as its source text. Getters coerce nothing, treat {@code null} as absent,
- * and throw an {@link ApiException} that names the field and its limit.
+ * and throw an {@link ApiException} that names the field and its limit. The caller declares {@code fieldNames}; any
+ * other field is rejected, because ignoring a misspelled one can change a winner.
  */
 final class JsonFields {
     /** Names are not canonicalized, because a prompt's keys are arbitrary and would fill the shared symbol table. */
@@ -33,11 +38,19 @@ final class JsonFields {
                     .build())
             .build();
 
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+    @FunctionalInterface
+    private interface ElementReader<T> {
+        /** {@code parser} is at the element's first token, and must be left at its last. */
+        T readElement(JsonParser parser, int index) throws IOException;
+    }
+
     private final Map<String, String> sources = new HashMap<>();
     private final String namePrefix;
     private final String json;
 
-    private JsonFields(String namePrefix, String json) {
+    private JsonFields(String namePrefix, String json, List<String> fieldNames) {
         this.namePrefix = namePrefix;
         this.json = json;
         try (JsonParser parser = FACTORY.createParser(json.toCharArray())) {
@@ -45,7 +58,11 @@ final class JsonFields {
                 throw new ApiException(ErrorCode.INVALID_JSON, "the request body must be a JSON object");
             }
             for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-                if (sources.put(name, readSource(parser, name)) != null) {
+                if (!fieldNames.contains(name)) {
+                    throw createUnknownFieldError(name, fieldNames);
+                }
+                parser.nextToken();
+                if (sources.put(name, readSource(parser, json, name)) != null) {
                     throw new ApiException(ErrorCode.INVALID_FIELD, getQualifiedName(name) + " must be given once");
                 }
             }
@@ -65,13 +82,11 @@ final class JsonFields {
     }
 
     /** An empty {@code body} counts as an empty object. */
-    static JsonFields parseBody(byte[] body) {
+    static JsonFields parseBody(byte[] body, List<String> fieldNames) {
         try {
-            return new JsonFields(
-                    "",
-                    body.length == 0
-                            ? "{}"
-                            : UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString());
+            String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
+            String json = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+            return new JsonFields("", json.isEmpty() ? "{}" : json, fieldNames);
         } catch (CharacterCodingException e) {
             throw new ApiException(ErrorCode.INVALID_JSON, "the request body is not valid UTF-8");
         }
@@ -105,28 +120,81 @@ final class JsonFields {
     }
 
     @Nullable
-    JsonFields findObject(String name) {
-        if (!isPresent(name)) {
-            return null;
-        }
-        String source = requireSource(name);
-        if (!source.startsWith("{")) {
-            throw ApiException.createFieldError(getQualifiedName(name), "an object", source);
-        }
-        return new JsonFields(getQualifiedName(name) + ".", source);
+    JsonFields findObject(String name, List<String> fieldNames) {
+        return isPresent(name) ? requireObject(name, fieldNames) : null;
+    }
+
+    JsonFields requireObject(String name, List<String> fieldNames) {
+        return parseObject(getQualifiedName(name), requireSource(name), fieldNames);
+    }
+
+    List<JsonFields> requireObjects(String name, int maxCount, List<String> fieldNames) {
+        return readArray(
+                name,
+                maxCount,
+                "an array of objects",
+                (parser, index) -> parseObject(
+                        getQualifiedName(name) + "[" + index + "]",
+                        readSource(parser, requireSource(name), name),
+                        fieldNames));
+    }
+
+    boolean getBoolean(String name, boolean defaultValue) {
+        return switch (sources.getOrDefault(name, "null")) {
+            case "null" -> defaultValue;
+            case "true" -> true;
+            case "false" -> false;
+            default ->
+                throw ApiException.createFieldError(getQualifiedName(name), "true or false", requireSource(name));
+        };
     }
 
     boolean isPresent(String name) {
         return !sources.getOrDefault(name, "null").equals("null");
     }
 
-    /** Returns an array of strings that satisfy {@code isValid}, which {@code requirement} describes. */
-    List<String> requireStrings(String name, int maxCount, Predicate<String> isValid, String requirement) {
+    @Nullable
+    String findString(String name, Predicate<String> isValid, String requirement) {
+        return isPresent(name) ? requireString(name, isValid, requirement) : null;
+    }
+
+    /** Returns a string that satisfies {@code isValid}, which {@code requirement} describes. */
+    String requireString(String name, Predicate<String> isValid, String requirement) {
         String source = requireSource(name);
-        List<String> values = new ArrayList<>();
         try (JsonParser parser = FACTORY.createParser(source)) {
+            String value = parser.nextTextValue();
+            if (value == null || !isValid.test(value)) {
+                throw ApiException.createFieldError(getQualifiedName(name), requirement, source);
+            }
+            return value;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** An absent array equals an empty one, which generated clients send for a list that was never set. */
+    List<String> getStrings(String name, int maxCount, Predicate<String> isValid, String requirement) {
+        return isPresent(name) ? requireStrings(name, maxCount, isValid, requirement) : List.of();
+    }
+
+    List<String> requireStrings(String name, int maxCount, Predicate<String> isValid, String requirement) {
+        return readArray(name, maxCount, "an array of strings", (parser, index) -> {
+            boolean isString = parser.hasToken(JsonToken.VALUE_STRING);
+            String text = parser.getText();
+            if (!isString || !isValid.test(text)) {
+                throw ApiException.createFieldError(
+                        getQualifiedName(name) + "[" + index + "]", requirement, isString ? '"' + text + '"' : text);
+            }
+            return text;
+        });
+    }
+
+    private <T> List<T> readArray(String name, int maxCount, String requirement, ElementReader<T> reader) {
+        String source = requireSource(name);
+        List<T> values = new ArrayList<>();
+        try (JsonParser parser = FACTORY.createParser(source.toCharArray())) {
             if (parser.nextToken() != JsonToken.START_ARRAY) {
-                throw ApiException.createFieldError(getQualifiedName(name), "an array of strings", source);
+                throw ApiException.createFieldError(getQualifiedName(name), requirement, source);
             }
             while (parser.nextToken() != JsonToken.END_ARRAY) {
                 if (values.size() == maxCount) {
@@ -134,19 +202,19 @@ final class JsonFields {
                             ErrorCode.INVALID_FIELD,
                             getQualifiedName(name) + " must have at most " + maxCount + " elements");
                 }
-                if (!parser.hasToken(JsonToken.VALUE_STRING) || !isValid.test(parser.getText())) {
-                    String quote = parser.hasToken(JsonToken.VALUE_STRING) ? "\"" : "";
-                    throw ApiException.createFieldError(
-                            getQualifiedName(name) + "[" + values.size() + "]",
-                            requirement,
-                            quote + parser.getText() + quote);
-                }
-                values.add(parser.getText());
+                values.add(reader.readElement(parser, values.size()));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return values;
+    }
+
+    private static JsonFields parseObject(String qualifiedName, String source, List<String> fieldNames) {
+        if (!source.startsWith("{")) {
+            throw ApiException.createFieldError(qualifiedName, "an object", source);
+        }
+        return new JsonFields(qualifiedName + ".", source, fieldNames);
     }
 
     /** Returns {@link Long#MIN_VALUE} unless {@code source} is a number whose value is a 32-bit integer. */
@@ -158,8 +226,8 @@ final class JsonFields {
         }
     }
 
-    private String readSource(JsonParser parser, String name) throws IOException {
-        JsonToken token = parser.nextToken();
+    private String readSource(JsonParser parser, String parsedText, String name) throws IOException {
+        JsonToken token = parser.currentToken();
         int startOffset = (int) parser.currentTokenLocation().getCharOffset();
         int depth = token.isStructStart() ? 1 : 0;
         while (depth > 0) {
@@ -173,7 +241,20 @@ final class JsonFields {
             }
         }
         parser.finishToken();
-        return json.substring(startOffset, (int) parser.currentLocation().getCharOffset());
+        return parsedText.substring(startOffset, (int) parser.currentLocation().getCharOffset());
+    }
+
+    private ApiException createUnknownFieldError(String name, List<String> fieldNames) {
+        String lowercaseName = ApiException.truncateValue(name).toLowerCase(Locale.ROOT);
+        Comparator<String> byDistance = Comparator.comparing(
+                fieldName -> LevenshteinDistance.getDefaultInstance().apply(lowercaseName, fieldName));
+        return new ApiException(
+                ErrorCode.INVALID_FIELD,
+                getQualifiedName(name) + " is not a known field; "
+                        + (fieldNames.isEmpty()
+                                ? "this object has no fields"
+                                : "the nearest valid field is "
+                                        + getQualifiedName(Collections.min(fieldNames, byDistance))));
     }
 
     private String getQualifiedName(String name) {

@@ -1,8 +1,5 @@
 package io.fairbuzz.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.pages.QrCodes;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -112,14 +109,10 @@ final class PageRoutes {
     }
 
     private static FullHttpResponse createQrCode(ApiRequest request) {
-        String source = JsonFields.parseBody(request.body()).requireSource("text");
-        if (!source.startsWith("\"")) {
-            throw ApiException.createFieldError("text", "a string", source);
-        }
+        String text =
+                JsonFields.parseBody(request.body(), List.of("text")).requireString("text", _ -> true, "a string");
         try {
-            return Responses.createJson(
-                    HttpResponseStatus.OK,
-                    Map.of("rows", QrCodes.encodeRows(HostJson.decode(source.getBytes(UTF_8), String.class))));
+            return Responses.createJson(HttpResponseStatus.OK, Map.of("rows", QrCodes.encodeRows(text)));
         } catch (IllegalArgumentException e) {
             throw new ApiException(ErrorCode.INVALID_FIELD, String.valueOf(e.getMessage()));
         }

@@ -6,6 +6,7 @@ import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.TokenRequest;
+import io.fairbuzz.server.auth.PlayerIdentity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,15 @@ final class RequestDecoder {
     static final String PLAYER_ID_REQUIREMENT =
             "a string of 1 to " + HostLimits.MAX_PLAYER_ID_BYTES + " bytes of UTF-8 without control characters";
 
+    static final List<String> QUESTION_FIELDS = List.of(
+            "prompt", "answer_window_ms", "min_reaction_ms", "correct_choices", "close_after", "excluded_players");
+
     private static final long MICROS_PER_MILLI = 1_000;
 
     private RequestDecoder() {}
 
     static RoomSettings decodeRoomSettings(byte[] body) {
-        JsonFields fields = JsonFields.parseBody(body);
+        JsonFields fields = JsonFields.parseBody(body, List.of("min_allowance_ms", "max_link_delay_ms"));
         int maxLinkDelayMs = fields.getInteger(
                 "max_link_delay_ms", HostLimits.DEFAULT_MAX_LINK_DELAY_MS, 0, HostLimits.MAX_LINK_DELAY_MS);
         int minAllowanceMs = fields.getInteger(
@@ -34,15 +38,23 @@ final class RequestDecoder {
     }
 
     static TokenRequest decodeTokenRequest(byte[] body) {
-        JsonFields fields = JsonFields.parseBody(body);
+        JsonFields fields = JsonFields.parseBody(body, List.of("player_ids", "lifetime_s"));
         return new TokenRequest(
-                requirePlayerIds(fields, "player_ids", HostLimits.MAX_TOKEN_COUNT),
+                fields.requireStrings(
+                        "player_ids",
+                        HostLimits.MAX_TOKEN_COUNT,
+                        PlayerIdentity::isValidSubject,
+                        PLAYER_ID_REQUIREMENT + ", other than the URL path segments \".\" and \"..\""),
                 fields.getInteger(
                         "lifetime_s", HostLimits.DEFAULT_TOKEN_LIFETIME_S, 1, HostLimits.MAX_TOKEN_LIFETIME_S));
     }
 
     static QuestionSettings decodeQuestion(byte[] body) {
-        JsonFields fields = JsonFields.parseBody(body);
+        return decodeQuestion(JsonFields.parseBody(body, QUESTION_FIELDS));
+    }
+
+    /** {@code fields} must have been parsed with {@link #QUESTION_FIELDS}. */
+    static QuestionSettings decodeQuestion(JsonFields fields) {
         String prompt = fields.requireSource("prompt");
         int promptByteCount = prompt.getBytes(UTF_8).length;
         if (promptByteCount > HostLimits.MAX_PROMPT_BYTES) {
@@ -57,22 +69,26 @@ final class RequestDecoder {
                 HostLimits.MAX_ANSWER_WINDOW_MS);
         int minReactionMs = fields.getInteger(
                 "min_reaction_ms", HostLimits.DEFAULT_MIN_REACTION_MS, 0, HostLimits.MAX_ANSWER_WINDOW_MS);
-        List<String> correctChoices = fields.isPresent("correct_choices")
-                ? fields.requireStrings(
-                        "correct_choices",
-                        HostLimits.MAX_CORRECT_CHOICE_COUNT,
-                        HostLimits::isValidChoice,
-                        "a string of at most " + HostLimits.MAX_CHOICE_BYTES + " bytes of UTF-8")
-                : null;
-        List<String> excludedPlayers = fields.isPresent("excluded_players")
-                ? requirePlayerIds(fields, "excluded_players", HostLimits.MAX_EXCLUDED_PLAYER_COUNT)
-                : List.of();
+        if (minReactionMs > windowMs) {
+            throw ApiException.createFieldError(
+                    "min_reaction_ms", "at most answer_window_ms=" + windowMs, Integer.toString(minReactionMs));
+        }
+        List<String> correctChoices = fields.getStrings(
+                "correct_choices",
+                HostLimits.MAX_CORRECT_CHOICE_COUNT,
+                HostLimits::isValidChoice,
+                "a string of at most " + HostLimits.MAX_CHOICE_BYTES + " bytes of UTF-8");
+        List<String> excludedPlayers = fields.getStrings(
+                "excluded_players",
+                HostLimits.MAX_EXCLUDED_PLAYER_COUNT,
+                HostLimits::isValidPlayerId,
+                PLAYER_ID_REQUIREMENT);
         return new QuestionSettings(
                 prompt,
                 windowMs * MICROS_PER_MILLI,
                 minReactionMs * MICROS_PER_MILLI,
-                correctChoices,
-                decodeCloseAfter(fields.findObject("close_after")),
+                correctChoices.isEmpty() ? null : correctChoices,
+                decodeCloseAfter(fields.findObject("close_after", List.of("answer_count", "trailing_ms"))),
                 excludedPlayers,
                 CanonicalJson.computeHash(fields.getJson()));
     }
@@ -83,9 +99,5 @@ final class RequestDecoder {
                 : new QuestionSettings.CloseAfter(
                         fields.requireInteger("answer_count", 1, Integer.MAX_VALUE),
                         fields.requireInteger("trailing_ms", 0, HostLimits.MAX_ANSWER_WINDOW_MS) * MICROS_PER_MILLI);
-    }
-
-    private static List<String> requirePlayerIds(JsonFields fields, String name, int maxCount) {
-        return fields.requireStrings(name, maxCount, HostLimits::isValidPlayerId, PLAYER_ID_REQUIREMENT);
     }
 }

@@ -71,10 +71,12 @@ public final class ClientSecurity implements AutoCloseable {
     }
 
     public String issuePlayerToken(String roomId, String playerId, Duration lifetime) {
+        return issuePlayerToken(new PlayerIdentity(roomId, playerId), lifetime);
+    }
+
+    public String issuePlayerToken(PlayerIdentity identity, Duration lifetime) {
         return PlayerTokens.issueToken(
-                new PlayerIdentity(roomId, playerId),
-                Instant.now().plus(lifetime),
-                keys.get().tokenKeys().getFirst());
+                identity, Instant.now().plus(lifetime), keys.get().tokenKeys().getFirst());
     }
 
     /** Returns null for a malformed, forged or expired token. */

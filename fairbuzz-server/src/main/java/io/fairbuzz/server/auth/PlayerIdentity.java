@@ -1,4 +1,18 @@
 package io.fairbuzz.server.auth;
 
-/** The seat that a verified token names. */
-public record PlayerIdentity(String roomId, String playerId) {}
+import io.fairbuzz.protocol.host.HostLimits;
+
+/** The holder that a token names. A {@code spectator} receives prompts and rulings, but has no seat. */
+public record PlayerIdentity(String roomId, String playerId, boolean spectator) {
+    public PlayerIdentity(String roomId, String playerId) {
+        this(roomId, playerId, false);
+    }
+
+    /**
+     * Returns whether a token may name {@code playerId}. HTTP clients and proxies remove the path segments "." and "..",
+     * even if percent-encoded, so a host could not address such a player.
+     */
+    public static boolean isValidSubject(String playerId) {
+        return HostLimits.isValidPlayerId(playerId) && !playerId.equals(".") && !playerId.equals("..");
+    }
+}

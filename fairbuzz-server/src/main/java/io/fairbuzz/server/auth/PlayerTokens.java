@@ -8,16 +8,27 @@ import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import io.fairbuzz.protocol.host.HostLimits;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Player tokens: HS256 JWTs with the claims {@code sub} (player ID), {@code room_id} and {@code exp}. */
+/**
+ * Player tokens: HS256 JWTs with the claims {@code sub} (player ID), {@code room_id} and {@code exp}, and optionally
+ * {@code role}, {@code nbf} and {@code aud}.
+ */
 final class PlayerTokens {
     private static final String ROOM_CLAIM = "room_id";
+    private static final String ROLE_CLAIM = "role";
+    private static final String PLAYER_ROLE = "player";
+    private static final String SPECTATOR_ROLE = "spectator";
+    private static final String AUDIENCE = "fairbuzz";
+    /** JWT libraries set {@code nbf} to the issuer's current time, whose clock may be ahead of this node's. */
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
     private static final JWSHeader HEADER =
             new JWSHeader.Builder(JWSAlgorithm.HS256).type(JOSEObjectType.JWT).build();
 
@@ -29,6 +40,7 @@ final class PlayerTokens {
                 new JWTClaimsSet.Builder()
                         .subject(identity.playerId())
                         .claim(ROOM_CLAIM, identity.roomId())
+                        .claim(ROLE_CLAIM, identity.spectator() ? SPECTATOR_ROLE : null)
                         .expirationTime(Date.from(expiry))
                         .build());
         try {
@@ -65,10 +77,21 @@ final class PlayerTokens {
         Date notBefore = claims.getNotBeforeTime();
         boolean isCurrent = expiry != null
                 && now.isBefore(expiry.toInstant())
-                && (notBefore == null || !now.isBefore(notBefore.toInstant()));
-        if (!isCurrent || roomId == null || playerId == null || !HostLimits.isValidPlayerId(playerId)) {
+                && (notBefore == null || !now.plus(MAX_CLOCK_SKEW).isBefore(notBefore.toInstant()));
+        boolean isForThisService =
+                claims.getAudience().isEmpty() || claims.getAudience().contains(AUDIENCE);
+        String role = Objects.requireNonNullElse(claims.getStringClaim(ROLE_CLAIM), PLAYER_ROLE);
+        if (!isCurrent
+                || !isForThisService
+                || roomId == null
+                || playerId == null
+                || !PlayerIdentity.isValidSubject(playerId)) {
             return null;
         }
-        return new PlayerIdentity(roomId, playerId);
+        return switch (role) {
+            case PLAYER_ROLE -> new PlayerIdentity(roomId, playerId, false);
+            case SPECTATOR_ROLE -> new PlayerIdentity(roomId, playerId, true);
+            default -> null;
+        };
     }
 }

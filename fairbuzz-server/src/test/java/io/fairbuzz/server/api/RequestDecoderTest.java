@@ -56,8 +56,8 @@ class RequestDecoderTest {
         for (String template : List.of(
                 "{\"prompt\":#}",
                 "{\"prompt\" : # }",
-                "{\"é\":0,\"prompt\":\n#\r\n,\"z\":0}",
-                "{\"prompt\":#,\"z\":0}")) {
+                "\uFEFF{\"correct_choices\":[\"é\"],\"prompt\":\n#\r\n,\"min_reaction_ms\":0}",
+                "{\"prompt\":#,\"min_reaction_ms\":0}")) {
             assertThat(decodeQuestion(template.replace("#", prompt)).promptJson())
                     .isEqualTo(prompt);
         }
@@ -98,6 +98,7 @@ class RequestDecoderTest {
             {"prompt":1,"min_reaction_ms":-1}               | min_reaction_ms must be
             {"prompt":1,"correct_choices":"a"}              | correct_choices must be an array
             {"prompt":1,"correct_choices":["a",1]}          | correct_choices[1] must be a string
+            {"prompt":1,"min_reaction_ms":10001}            | min_reaction_ms must be at most answer_window_ms=10000
             {"prompt":1,"close_after":1}                    | close_after must be an object
             {"prompt":1,"close_after":{"answer_count":0}}   | close_after.answer_count must be
             {"prompt":1,"close_after":{"answer_count":1}}   | close_after.trailing_ms is required
@@ -109,6 +110,46 @@ class RequestDecoderTest {
         assertThatThrownBy(() -> decodeQuestion(body))
                 .isInstanceOf(ApiException.class)
                 .hasMessageContaining(expectedDetail);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"promt":1}                                  | promt                   | prompt
+            {"prompt":1,"correct_choice":["b"]}          | correct_choice          | correct_choices
+            {"prompt":1,"excludedPlayers":null}          | excludedPlayers         | excluded_players
+            {"prompt":1,"ANSWER_WINDOW":100}             | ANSWER_WINDOW           | answer_window_ms
+            {"prompt":1,"close_after":{"answerCount":1}} | close_after.answerCount | close_after.answer_count
+            """)
+    void namesAnUnknownFieldAndTheNearestValidOne(String body, String unknownField, String expectedField) {
+        assertThatThrownBy(() -> decodeQuestion(body))
+                .hasMessage("%s is not a known field; the nearest valid field is %s", unknownField, expectedField);
+    }
+
+    @Test
+    void rejectsUnknownFieldsOfRoomsTokensAndArrayElements() {
+        assertThatThrownBy(() -> RequestDecoder.decodeRoomSettings(HostJson.encode(Map.of("min_allowance", 1))))
+                .hasMessageEndingWith("min_allowance_ms");
+        assertThatThrownBy(() -> RequestDecoder.decodeTokenRequest(HostJson.encode(Map.of("lifetime", 1))))
+                .hasMessageEndingWith("lifetime_s");
+        JsonFields fields =
+                JsonFields.parseBody("{\"rooms\":[{\"id\":1}, {\"ID\":2}]}".getBytes(UTF_8), List.of("rooms"));
+        assertThat(fields.requireObjects("rooms", 2, List.of("id", "ID")))
+                .map(JsonFields::getJson)
+                .containsExactly("{\"id\":1}", "{\"ID\":2}");
+        assertThatThrownBy(() -> fields.requireObjects("rooms", 2, List.of("id")))
+                .hasMessageStartingWith("rooms[1].ID is not a known field");
+    }
+
+    @Test
+    void treatsEmptyCorrectChoicesAsAbsent() {
+        assertThat(decodePrompt("1,\"correct_choices\":[]").correctChoices()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".", ".."})
+    void rejectsAPlayerIdThatNoUrlCanAddress(String playerId) {
+        assertThatThrownBy(() -> decodePlayerIds(List.of("...", playerId)))
+                .hasMessageContainingAll("player_ids[1]", "URL");
     }
 
     @Test

@@ -70,11 +70,38 @@ class ClientSecurityTest {
                 "{'sub':'','room_id':'r','exp':9999999999}",
                 "{'sub':'ana','room_id':1,'exp':9999999999}",
                 "{'sub':'ana','room_id':'r','exp':9999999999,'nbf':9999999998}",
+                "{'sub':'ana','room_id':'r','exp':9999999999,'aud':'billing'}",
+                "{'sub':'ana','room_id':'r','exp':9999999999,'aud':['billing','chat']}",
+                "{'sub':'ana','room_id':'r','exp':9999999999,'aud':1}",
+                "{'sub':'ana','room_id':'r','exp':9999999999,'role':'viewer'}",
+                "{'sub':'..','room_id':'r','exp':9999999999}",
                 "null"
             })
     void rejectsInvalidClaims(String claims) throws Exception {
         assertThat(security.verifyPlayerToken(mintToken(HEADER, claims.replace('\'', '"'))))
                 .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'aud':'fairbuzz'", "'aud':['chat','fairbuzz']", "'role':'player'"})
+    void acceptsOptionalClaims(String claim) throws Exception {
+        assertThat(verifyWithClaim(claim)).isEqualTo(IDENTITY);
+    }
+
+    @Test
+    void allowsSixtySecondsOfClockSkewBeforeNbf() throws Exception {
+        String token = mintToken(HEADER, CLAIMS.replace("}", ",\"nbf\":1000}"));
+        assertThat(List.of(939, 940, 1000))
+                .map(second -> PlayerTokens.verifyToken(token, Instant.ofEpochSecond(second), keys.tokenKeys()))
+                .containsExactly(null, IDENTITY, IDENTITY);
+    }
+
+    @Test
+    void carriesTheSpectatorRole() throws Exception {
+        PlayerIdentity spectator = new PlayerIdentity("r", "ana", true);
+        assertThat(verifyWithClaim("'role':'spectator'")).isEqualTo(spectator);
+        assertThat(security.verifyPlayerToken(security.issuePlayerToken(spectator, Duration.ofHours(1))))
+                .isEqualTo(spectator);
     }
 
     @Test
@@ -193,6 +220,10 @@ class ClientSecurityTest {
             writer.writeObject(content);
         }
         return file;
+    }
+
+    private PlayerIdentity verifyWithClaim(String claim) throws GeneralSecurityException {
+        return security.verifyPlayerToken(mintToken(HEADER, CLAIMS.replace("}", "," + claim.replace('\'', '"') + "}")));
     }
 
     private String mintToken(String header, String claims) throws GeneralSecurityException {
