@@ -3,7 +3,7 @@ import js from '@eslint/js';
 import globals from 'globals';
 
 const HTML_SINKS = ['innerHTML', 'outerHTML', 'insertAdjacentHTML', 'srcdoc'];
-const BROWSER_FILES = ['web/sdk/**', 'web/pages/**'];
+const BROWSER_FILES = ['web/sdk/**', 'web/host-client/**', 'web/pages/**'];
 
 export default [
   { ignores: ['**/target/', '.dist/', 'web/test-results/'] },

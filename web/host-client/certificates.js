@@ -1,0 +1,78 @@
+import { VerificationError } from './errors.js';
+import { computeDigest } from './ruling-digest.js';
+/** @import { Certificate, QuestionId, Ruling, SigningKeySet } from './api-types.js' */
+
+const COMPACT_JWS_PATTERN = /^([\w-]+)\.([\w-]+)\.([\w-]{86})$/;
+
+/**
+ * Verifies a certificate without network access.
+ * @param {string | undefined} certificate From `HostClient.getCertificate`.
+ * @param {SigningKeySet} keySet Trusted keys, saved from `HostClient.getSigningKeys`.
+ * @param {QuestionId & {digest?: string}} expected A ruling, outcome or feed event that the certificate must be about.
+ * @returns {Promise<Certificate>} Rejects with a `VerificationError`.
+ */
+export async function verifyCertificate(certificate, keySet, expected) {
+  if (!Array.isArray(keySet?.keys)) throw new TypeError('keySet.keys must be an array of JSON Web Keys');
+  if (!expected?.room_id) throw new TypeError('expected must have room_id and question');
+  const [, header, payload, signature] = COMPACT_JWS_PATTERN.exec(`${certificate}`.trim()) ?? [];
+  if (!signature) throw new VerificationError('certificate is not a compact JWS with an Ed25519 signature');
+
+  const { alg, typ, kid } = decodeJson('header', header);
+  checkField('alg', alg, 'EdDSA');
+  checkField('typ', typ, 'fairbuzz-certificate');
+  const jwk = keySet.keys.find((candidate) => candidate.kid === kid && candidate.crv === 'Ed25519');
+  if (!jwk) throw new VerificationError(`keySet has no Ed25519 key with kid=${JSON.stringify(kid)}`);
+  const key = await crypto.subtle.importKey('raw', decodeBase64Url(jwk.x), 'Ed25519', false, ['verify']);
+  const signedBytes = new TextEncoder().encode(`${header}.${payload}`);
+  if (!(await crypto.subtle.verify('Ed25519', key, decodeBase64Url(signature), signedBytes))) {
+    throw new VerificationError(`the certificate's signature is invalid for kid=${JSON.stringify(kid)}`);
+  }
+
+  const claims = decodeJson('payload', payload);
+  checkField('room_id', claims.room_id, expected.room_id);
+  checkField('question', claims.question, expected.question);
+  if (expected.digest !== undefined) checkField('digest', claims.digest, expected.digest);
+  return claims;
+}
+
+/**
+ * Verifies, without network access, that `ruling` and its whole ranking are what the cluster signed.
+ * @param {string | undefined} certificate
+ * @param {SigningKeySet} keySet
+ * @param {Ruling} ruling
+ * @returns {Promise<Certificate>} Its `winner` reflects judgements, unlike `ruling.winner`.
+ */
+export async function verifyRuling(certificate, keySet, ruling) {
+  const claims = await verifyCertificate(certificate, keySet, ruling);
+  checkField('ranking.length', ruling.ranking.length, ruling.ranked_count);
+  for (const [index, { rank }] of ruling.ranking.entries()) checkField(`ranking[${index}].rank`, rank, index + 1);
+  checkField('the computed digest', await computeDigest(ruling), claims.digest);
+  return claims;
+}
+
+/**
+ * @param {string} name
+ * @param {unknown} actual
+ * @param {unknown} expected
+ */
+function checkField(name, actual, expected) {
+  if (actual === expected) return;
+  throw new VerificationError(`${name} is ${JSON.stringify(actual)}, but ${JSON.stringify(expected)} was expected`);
+}
+
+/** @param {string} text */
+function decodeBase64Url(text) {
+  return Uint8Array.from(atob(text.replaceAll('-', '+').replaceAll('_', '/')), (character) => character.charCodeAt(0));
+}
+
+/**
+ * @param {string} name
+ * @param {string} text
+ */
+function decodeJson(name, text) {
+  try {
+    return Object(JSON.parse(new TextDecoder().decode(decodeBase64Url(text))));
+  } catch (cause) {
+    throw new VerificationError(`the certificate's ${name} is not base64url-encoded JSON`, { cause });
+  }
+}

@@ -1,0 +1,23 @@
+/** A problem document from the host API, or the absence of any response. */
+export class HostApiError extends Error {
+  name = 'HostApiError';
+
+  /**
+   * @param {string} request The method and path.
+   * @param {{status: number, code: string, detail: string}} problem
+   * @param {ErrorOptions} [options]
+   */
+  constructor(request, { status, code, detail }, options) {
+    super(`${request} failed with status=${status} code=${code}: ${detail}`, options);
+    /** The HTTP status, or 0 if no node responded. */
+    this.status = status;
+    /** The API's error code, `unreachable`, or `invalid_response` if the response did not come from the API. */
+    this.code = code;
+    this.detail = detail;
+  }
+}
+
+/** A certificate or ruling is malformed, altered, or not signed by a trusted key. */
+export class VerificationError extends Error {
+  name = 'VerificationError';
+}

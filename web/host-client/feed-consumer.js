@@ -1,0 +1,135 @@
+import { HostApiError } from './errors.js';
+import { sleep } from './timers.js';
+/** @import { FeedEventPage } from './api-types.js' */
+/** @import { HostClient } from './host-client.js' */
+
+const LONG_POLL_MS = 10_000;
+const DISCOVERY_INTERVAL_MS = 5000;
+const RETRY_DELAY_MS = 1000;
+const RESTORED_PARTITION_INTERVAL_MS = 60_000;
+/** A malformed cursor or a wrong key, which no retry can fix. */
+const FATAL_STATUSES = [400, 401, 403];
+
+/**
+ * @typedef {object} FeedConsumerOptions
+ * @property {(partition: string, page: FeedEventPage) => unknown} handlePage Processes a non-empty page, and may be
+ *   async. Calls are serial for one partition and concurrent for different ones. If it throws, the partition is read
+ *   again from the previous cursor.
+ * @property {Record<string, string> | Map<string, string>} [cursors] Saved cursors by partition. Other partitions are
+ *   read from their start.
+ * @property {AbortSignal} [signal] Stops the consumer.
+ * @property {(error: unknown) => void} [onError] Called before each retry. Default: `console.warn`.
+ * @property {(partition: string, cursor: string | undefined) => void} [onRestore] Called once if the cluster was
+ *   restored from a backup that lacks events which this consumer has processed. Default: `console.warn`.
+ */
+
+/**
+ * Follows every partition, including those that growth or a restore adds. A handler that saves `page.cursor` in the
+ * transaction that processes the page sees each event exactly once across restarts.
+ * @param {HostClient} host
+ * @param {FeedConsumerOptions} options
+ * @returns {Promise<void>} Settles when no handler is running any more: resolves after `signal` aborts, and rejects
+ *   after status 400, 401 or 403, or an exception from `onError`.
+ */
+export async function consumeFeed(host, options) {
+  if (typeof options.handlePage !== 'function') throw new TypeError('handlePage must be a function');
+  await new FeedConsumer(host, options).consumePartitions();
+}
+
+class FeedConsumer {
+  #host;
+  #options;
+  #cursors;
+  #failureController = new AbortController();
+  /** @type {Map<string, Promise<void>>} */
+  #loopsByPartition = new Map();
+  /** @type {Set<string>} */
+  #restoredPartitions = new Set();
+
+  /**
+   * @param {HostClient} host
+   * @param {FeedConsumerOptions} options
+   */
+  constructor(host, { cursors = {}, onError = warnOfError, onRestore = warnOfRestore, handlePage, signal }) {
+    this.#host = host;
+    this.#options = { onError, onRestore, handlePage, signal };
+    this.#cursors = new Map(cursors instanceof Map ? cursors : Object.entries(cursors));
+    // Reading from the start because of an unusable value, such as a promise, would repeat every payout.
+    if (!(cursors instanceof Map) && Object.prototype.toString.call(cursors) !== '[object Object]') {
+      throw new TypeError('cursors must be a Map or an object whose keys are partitions');
+    }
+  }
+
+  async consumePartitions() {
+    await this.#repeatStep((signal) => this.#discoverPartitions(signal));
+    await Promise.all(this.#loopsByPartition.values());
+    this.#failureController.signal.throwIfAborted();
+  }
+
+  /** @param {AbortSignal} signal */
+  async #discoverPartitions(signal) {
+    for (const partition of await this.#host.listFeedPartitions({ signal })) {
+      if (this.#loopsByPartition.has(partition)) continue;
+      const loop = this.#repeatStep((loopSignal) => this.#consumePage(partition, loopSignal));
+      this.#loopsByPartition.set(partition, loop);
+    }
+    await sleep(DISCOVERY_INTERVAL_MS, signal);
+  }
+
+  /**
+   * @param {string} partition
+   * @param {AbortSignal} signal
+   */
+  async #consumePage(partition, signal) {
+    const after = this.#cursors.get(partition);
+    let page;
+    try {
+      page = await this.#host.readFeedEvents(partition, { after, wait_ms: LONG_POLL_MS, signal });
+    } catch (error) {
+      if (!(error instanceof HostApiError) || error.code !== 'not_in_backup') throw error;
+      // The cursor is kept: every event that the restored partition holds has been processed.
+      if (!this.#restoredPartitions.has(partition)) this.#options.onRestore(partition, after);
+      this.#restoredPartitions.add(partition);
+      return sleep(RESTORED_PARTITION_INTERVAL_MS, signal);
+    }
+    if (page.events.length > 0) await this.#options.handlePage(partition, page);
+    this.#cursors.set(partition, page.cursor);
+  }
+
+  /**
+   * Repeats `step` until the consumer stops. Never rejects.
+   * @param {(signal: AbortSignal) => Promise<void>} step
+   */
+  async #repeatStep(step) {
+    const stopSignals = [this.#failureController.signal, this.#options.signal];
+    const signal = AbortSignal.any(stopSignals.filter((candidate) => candidate !== undefined));
+    try {
+      while (!signal.aborted) await step(signal).catch((error) => this.#prepareRetry(error, signal));
+    } catch (error) {
+      if (!signal.aborted) this.#failureController.abort(error);
+    }
+  }
+
+  /**
+   * @param {unknown} error
+   * @param {AbortSignal} signal
+   */
+  async #prepareRetry(error, signal) {
+    if (signal.aborted || (error instanceof HostApiError && FATAL_STATUSES.includes(error.status))) throw error;
+    this.#options.onError(error);
+    await sleep(RETRY_DELAY_MS, signal);
+  }
+}
+
+/** @param {unknown} error */
+function warnOfError(error) {
+  console.warn(`The Fairbuzz feed consumer retries in ${RETRY_DELAY_MS} ms after an error:`, error);
+}
+
+/**
+ * @param {string} partition
+ * @param {string | undefined} cursor
+ */
+function warnOfRestore(partition, cursor) {
+  console.warn(`Fairbuzz feed partition=${partition} was restored from a backup that is older than cursor=${cursor}`);
+}

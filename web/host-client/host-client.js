@@ -1,0 +1,434 @@
+import { sleep } from './timers.js';
+import { computeBackoffMs, RETRYABLE_STATUSES, RetryingTransport } from './transport.js';
+/** @import * as Api from './api-types.js' */
+/** @import { CallOptions, HostClientOptions, RequestOptions } from './transport.js' */
+
+const MAX_BATCH_SIZE = 1000;
+/** The limit on the product of a bulk opening's room count and body size. */
+const MAX_BULK_OPEN_BYTES = 20 * 1024 * 1024;
+/** Short, because a node that pauses during a long poll is noticed only after it. */
+const RULING_POLL_MS = 5000;
+const STATUS_COLLECTING = 202;
+
+/** @typedef {CallOptions & {after?: string | number, limit?: number}} ListOptions `limit` is the page size. */
+/** @typedef {ListOptions & {wait_ms?: number}} FeedOptions */
+
+/** The host API. Every method is idempotent, retries across nodes, and rejects with a `HostApiError`. */
+export class HostClient {
+  #transport;
+
+  /** @param {HostClientOptions} options */
+  constructor(options) {
+    this.#transport = new RetryingTransport(options);
+  }
+
+  /** The base URL that responded last, unless it has failed since. */
+  get url() {
+    return this.#transport.url;
+  }
+
+  /** @param {string[]} urls */
+  setUrls(urls) {
+    this.#transport.setUrls(urls);
+  }
+
+  /**
+   * @param {Api.RoomRequest} [body]
+   * @param {CallOptions} [options]
+   * @returns {Promise<{room_id: string}>}
+   */
+  async createRoom(body = {}, options) {
+    // crypto.randomUUID() is unavailable on http: origins other than localhost.
+    const key = body.idempotency_key ?? crypto.getRandomValues(new Uint32Array(4)).join('-');
+    return this.#callApi('POST', '/v1/rooms', options, { ...body, idempotency_key: key });
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.Room>}
+   */
+  async getRoom(roomId, options) {
+    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}`, options);
+  }
+
+  /**
+   * @param {ListOptions} [options]
+   * @returns {AsyncGenerator<Api.RoomSummary>}
+   */
+  listRooms(options) {
+    return this.#iterateList('/v1/rooms', 'rooms', options);
+  }
+
+  /**
+   * Ends the room's connections and makes its outcomes final.
+   * @param {string} roomId
+   * @param {CallOptions} [options]
+   */
+  async closeRoom(roomId, options) {
+    await this.#callApi('POST', formatPath`/v1/rooms/${roomId}/close`, options);
+  }
+
+  /**
+   * Closes the room and erases its data.
+   * @param {string} roomId
+   * @param {CallOptions} [options]
+   */
+  async deleteRoom(roomId, options) {
+    await this.#callApi('DELETE', formatPath`/v1/rooms/${roomId}`, options);
+  }
+
+  /**
+   * Returns one grant for each of any number of IDs, in order.
+   * @param {string} roomId
+   * @param {string[]} playerIds
+   * @param {Api.TokenFields} [fields]
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.PlayerGrant[]>}
+   */
+  async createTokens(roomId, playerIds, fields = {}, options) {
+    const grants = [];
+    for (const batch of splitArray('playerIds', playerIds, MAX_BATCH_SIZE)) {
+      const body = { ...fields, player_ids: batch };
+      grants.push(...(await this.#callApi('POST', formatPath`/v1/rooms/${roomId}/tokens`, options, body)).tokens);
+    }
+    return grants;
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {ListOptions} [options]
+   * @returns {AsyncGenerator<Api.PlayerState>}
+   */
+  listPlayers(roomId, options) {
+    return this.#iterateList(formatPath`/v1/rooms/${roomId}/players`, 'players', options);
+  }
+
+  /**
+   * Frees the seat. A valid token can join again.
+   * @param {string} roomId
+   * @param {string} playerId
+   * @param {CallOptions} [options]
+   */
+  async removePlayer(roomId, playerId, options) {
+    await this.#callApi('DELETE', formatPath`/v1/rooms/${roomId}/players/${playerId}`, options);
+  }
+
+  /**
+   * Frees the seat and refuses later joins. An answer that has bound stands until it is disqualified.
+   * @param {string} roomId
+   * @param {string} playerId
+   * @param {string} reason
+   * @param {CallOptions} [options]
+   */
+  async banPlayer(roomId, playerId, reason, options) {
+    await this.#callApi('PUT', formatPath`/v1/rooms/${roomId}/bans/${playerId}`, options, { reason });
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {string} playerId
+   * @param {CallOptions} [options]
+   */
+  async unbanPlayer(roomId, playerId, options) {
+    await this.#callApi('DELETE', formatPath`/v1/rooms/${roomId}/bans/${playerId}`, options);
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {number} question
+   * @param {Api.QuestionBody} body
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.QuestionId>}
+   */
+  async openQuestion(roomId, question, body, options) {
+    return this.#callApi('PUT', formatPath`/v1/rooms/${roomId}/questions/${question}`, options, body);
+  }
+
+  /**
+   * Opens `body` in any number of rooms. Check each result, in the order of `rooms`: status 200 or 201 means open.
+   * @param {Api.QuestionId[]} rooms
+   * @param {Api.QuestionBody} body
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.OpenResult[]>}
+   */
+  async openQuestions(rooms, body, options) {
+    const byteCount = new TextEncoder().encode(JSON.stringify(body)).length;
+    const batchSize = Math.max(1, Math.min(MAX_BATCH_SIZE, Math.floor(MAX_BULK_OPEN_BYTES / byteCount)));
+    const batches = splitArray('rooms', rooms, batchSize);
+    return (await Promise.all(batches.map((batch) => this.#openBatch(batch, body, options)))).flat();
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {number} question
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.QuestionState>}
+   */
+  async getQuestion(roomId, question, options) {
+    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/questions/${question}`, options);
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {ListOptions} [options]
+   * @returns {AsyncGenerator<Api.QuestionState>}
+   */
+  listQuestions(roomId, options) {
+    return this.#iterateList(formatPath`/v1/rooms/${roomId}/questions`, 'questions', options);
+  }
+
+  /**
+   * Returns `undefined` while the question is open. Without `offset` and `limit`, reads the whole ranking.
+   * @param {string} roomId
+   * @param {number} question
+   * @param {CallOptions & {wait_ms?: number, offset?: number, limit?: number, replica?: 'local'}} [options]
+   * @returns {Promise<Api.Ruling | undefined>}
+   */
+  async getRuling(roomId, question, options) {
+    const path = formatPath`/v1/rooms/${roomId}/questions/${question}/ruling`;
+    const ruling = await this.#callApi('GET', path, options);
+    if (!ruling || options?.offset !== undefined || options?.limit !== undefined) return ruling;
+    let page = ruling;
+    while (ruling.ranking.length < ruling.ranked_count && page.ranking.length > 0) {
+      page = await this.#callApi('GET', path, { ...options, offset: ruling.ranking.length });
+      ruling.ranking.push(...page.ranking);
+    }
+    return ruling;
+  }
+
+  /**
+   * Polls for as long as the question is open. The ruling ignores judgements; `getOutcome` applies them.
+   * @param {string} roomId
+   * @param {number} question
+   * @param {CallOptions & {limit?: number}} [options]
+   * @returns {Promise<Api.Ruling>}
+   */
+  async waitForRuling(roomId, question, options) {
+    for (;;) {
+      const ruling = await this.getRuling(roomId, question, { ...options, wait_ms: RULING_POLL_MS });
+      if (ruling) return ruling;
+    }
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {number} question
+   * @param {string} playerId
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.AnswerReport>}
+   */
+  async getAnswer(roomId, question, playerId, options) {
+    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/questions/${question}/answers/${playerId}`, options);
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {number} question
+   * @param {ListOptions} [options]
+   * @returns {AsyncGenerator<Api.PlayerAnswer>}
+   */
+  listAnswers(roomId, question, options) {
+    return this.#iterateList(formatPath`/v1/rooms/${roomId}/questions/${question}/answers`, 'answers', options);
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {number} question
+   * @param {string} reason
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.Judgement>}
+   */
+  async voidQuestion(roomId, question, reason, options) {
+    return this.#callApi('PUT', formatPath`/v1/rooms/${roomId}/questions/${question}/void`, options, { reason });
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {number} question
+   * @param {string} playerId
+   * @param {string} reason
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.Judgement>}
+   */
+  async disqualifyPlayer(roomId, question, playerId, reason, options) {
+    const path = formatPath`/v1/rooms/${roomId}/questions/${question}/disqualifications/${playerId}`;
+    return this.#callApi('PUT', path, options, { reason });
+  }
+
+  /**
+   * Returns the current winner, after all judgements.
+   * @param {string} roomId
+   * @param {number} question
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.Outcome>}
+   */
+  async getOutcome(roomId, question, options) {
+    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/questions/${question}/outcome`, options);
+  }
+
+  /**
+   * Returns the signed outcome for `verifyCertificate`, or `undefined` while the question is open.
+   * @param {string} roomId
+   * @param {number} question
+   * @param {CallOptions} [options]
+   * @returns {Promise<string | undefined>}
+   */
+  async getCertificate(roomId, question, options) {
+    const path = formatPath`/v1/rooms/${roomId}/questions/${question}/certificate`;
+    return (await this.#callApi('GET', path, options))?.certificate;
+  }
+
+  /**
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.SigningKeySet>}
+   */
+  async getSigningKeys(options) {
+    return this.#callApi('GET', '/.well-known/jwks.json', options);
+  }
+
+  /**
+   * @param {CallOptions} [options]
+   * @returns {Promise<string[]>}
+   */
+  async listFeedPartitions(options) {
+    return (await this.#callApi('GET', '/v1/feeds', options)).partitions;
+  }
+
+  /**
+   * Reads rulings only, without their judgements.
+   * @param {string} partition
+   * @param {FeedOptions} [options]
+   * @returns {Promise<Api.FeedPage>}
+   */
+  async readFeed(partition, options) {
+    return this.#callApi('GET', formatPath`/v1/feeds/${partition}`, options);
+  }
+
+  /**
+   * @param {string} partition
+   * @param {FeedOptions} [options]
+   * @returns {Promise<Api.FeedEventPage>}
+   */
+  async readFeedEvents(partition, options) {
+    return this.#callApi('GET', formatPath`/v1/feeds/${partition}/events`, options);
+  }
+
+  /**
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.ClusterStatus>}
+   */
+  async getCluster(options) {
+    return this.#callApi('GET', '/v1/cluster', options);
+  }
+
+  /**
+   * @param {string} nodeId
+   * @param {CallOptions} [options]
+   */
+  async drainNode(nodeId, options) {
+    await this.#callApi('PUT', formatPath`/v1/cluster/nodes/${nodeId}/drain`, options);
+  }
+
+  /**
+   * @param {string} nodeId
+   * @param {CallOptions} [options]
+   */
+  async cancelDrain(nodeId, options) {
+    await this.#callApi('DELETE', formatPath`/v1/cluster/nodes/${nodeId}/drain`, options);
+  }
+
+  /**
+   * @param {string} text
+   * @param {CallOptions} [options]
+   * @returns {Promise<{rows: string[]}>}
+   */
+  async createQrCode(text, options) {
+    return this.#callApi('POST', '/v1/qr-codes', options, { text });
+  }
+
+  /**
+   * Calls any JSON route, with retries.
+   * @param {string} method
+   * @param {string} path Percent-encoded, such as `/v1/cluster`.
+   * @param {RequestOptions} [options]
+   * @returns {Promise<any>} The response body, or `undefined` for status 202 or 204.
+   */
+  async sendRequest(method, path, options = {}) {
+    if (!path.startsWith('/')) throw new TypeError(`path must start with "/", but is ${JSON.stringify(path)}`);
+    const { status, body } = await this.#transport.sendRequest(method, path, options);
+    return status === STATUS_COLLECTING ? undefined : body;
+  }
+
+  /**
+   * @param {string} method
+   * @param {string} path
+   * @param {CallOptions & Record<string, any>} [options] Other properties are query parameters.
+   * @param {object} [body]
+   */
+  #callApi(method, path, { signal, timeoutMs, ...query } = {}, body) {
+    return this.sendRequest(method, path, { signal, timeoutMs, query, body });
+  }
+
+  /**
+   * @param {string} path
+   * @param {string} itemsField
+   * @param {ListOptions} [options]
+   */
+  async *#iterateList(path, itemsField, options) {
+    let after = options?.after;
+    do {
+      const page = await this.#callApi('GET', path, { limit: MAX_BATCH_SIZE, ...options, after });
+      yield* page[itemsField];
+      after = page.next;
+    } while (typeof after === 'string');
+  }
+
+  /**
+   * Repeats the request for the rooms whose result is retryable, until the timeout.
+   * @param {Api.QuestionId[]} batch
+   * @param {Api.QuestionBody} body
+   * @param {CallOptions} [options]
+   */
+  async #openBatch(batch, body, options) {
+    const deadlineMs = performance.now() + (options?.timeoutMs ?? this.#transport.timeoutMs);
+    /** @type {Api.OpenResult[]} */
+    const results = [];
+    let pendingIndexes = [...batch.keys()];
+    for (let attemptCount = 1; ; attemptCount++) {
+      const rooms = pendingIndexes.map((index) => ({ room_id: batch[index].room_id, question: batch[index].question }));
+      const response = await this.#callApi('POST', '/v1/questions', options, { rooms, body });
+      for (const [responseIndex, index] of pendingIndexes.entries()) results[index] = response.results[responseIndex];
+      pendingIndexes = pendingIndexes.filter((index) => RETRYABLE_STATUSES.includes(results[index].status));
+      if (pendingIndexes.length === 0 || performance.now() >= deadlineMs) return results;
+      await sleep(computeBackoffMs(attemptCount), options?.signal);
+    }
+  }
+}
+
+/**
+ * A template tag that percent-encodes each value as one path segment.
+ * @param {TemplateStringsArray} literals
+ * @param {(string | number)[]} values
+ */
+function formatPath(literals, ...values) {
+  const segments = values.map((value, index) => {
+    // URL parsers resolve "." and "..", even if percent-encoded: removing the player ".." would address the room.
+    const isValid = typeof value === 'string' ? !/^\.{0,2}$|\p{Surrogate}/u.test(value) : Number.isSafeInteger(value);
+    if (isValid) return encodeURIComponent(value);
+    throw new TypeError(`the ID after "${literals[index]}" is not a valid path segment: ${JSON.stringify(value)}`);
+  });
+  return String.raw(literals, ...segments);
+}
+
+/**
+ * @template T
+ * @param {string} name The parameter's name, for the error message.
+ * @param {T[]} items
+ * @param {number} batchSize
+ */
+function splitArray(name, items, batchSize) {
+  if (!Array.isArray(items)) throw new TypeError(`${name} must be an array, but its type is ${typeof items}`);
+  const length = Math.ceil(items.length / batchSize);
+  return Array.from({ length }, (_, index) => items.slice(index * batchSize, (index + 1) * batchSize));
+}

@@ -1,0 +1,9 @@
+export * from './api-types.js';
+export { verifyCertificate, verifyRuling } from './certificates.js';
+export { HostApiError, VerificationError } from './errors.js';
+export { consumeFeed } from './feed-consumer.js';
+export { HostClient } from './host-client.js';
+
+/** @typedef {import('./transport.js').HostClientOptions} HostClientOptions */
+/** @typedef {import('./transport.js').CallOptions} CallOptions */
+/** @typedef {import('./feed-consumer.js').FeedConsumerOptions} FeedConsumerOptions */

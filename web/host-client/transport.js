@@ -1,0 +1,161 @@
+import { HostApiError } from './errors.js';
+import { runWithTimeout, sleep } from './timers.js';
+
+const INITIAL_BACKOFF_MS = 100;
+const MAX_BACKOFF_MS = 1000;
+const MAX_TIMEOUT_MS = 86_400_000;
+/** Status 0 stands for no response. 502 and 504 come from a proxy. */
+export const RETRYABLE_STATUSES = [0, 429, 502, 503, 504];
+
+/**
+ * @typedef {object} HostClientOptions
+ * @property {string[]} urls Base URLs of nodes or proxies. List at least three nodes for failover.
+ * @property {string} apiKey
+ * @property {number} [timeoutMs] The limit for one request with all its retries, beyond `wait_ms`. Default 30,000.
+ * @property {number} [attemptTimeoutMs] The limit for one attempt, beyond `wait_ms`. Default 4,000.
+ * @property {typeof fetch} [fetch] Replaces the global `fetch`, for example to trust a private certificate authority.
+ */
+
+/** @typedef {{signal?: AbortSignal, timeoutMs?: number}} CallOptions */
+/** @typedef {Record<string, string | number | undefined>} Query */
+/** @typedef {CallOptions & {body?: object, query?: Query}} RequestOptions */
+/** @typedef {{status: number, body: any}} ApiResponse */
+
+/** Sends requests to one node until it fails, and then to the next. */
+export class RetryingTransport {
+  /** The base URL for the next request. */
+  url = '';
+  /** @type {string[]} */
+  #urls = [];
+  #apiKey;
+  #attemptTimeoutMs;
+  #fetch;
+
+  /** @param {HostClientOptions} options */
+  constructor({ urls, apiKey, timeoutMs = 30_000, attemptTimeoutMs = 4000, fetch = globalThis.fetch }) {
+    if (typeof apiKey !== 'string' || !/^[\x20-\x7e]+$/.test(apiKey.trim())) {
+      throw new TypeError('apiKey must be a non-empty string of printable ASCII characters');
+    }
+    this.setUrls(urls);
+    this.#apiKey = apiKey.trim();
+    /** @readonly */
+    this.timeoutMs = checkTimeout('timeoutMs', timeoutMs);
+    this.#attemptTimeoutMs = checkTimeout('attemptTimeoutMs', attemptTimeoutMs);
+    this.#fetch = fetch.bind(globalThis);
+  }
+
+  /** @param {string[]} urls */
+  setUrls(urls) {
+    if (!Array.isArray(urls) || urls.length === 0) throw new TypeError('urls must be a non-empty array');
+    this.#urls = [...new Set(urls.map(parseBaseUrl))];
+    if (!this.#urls.includes(this.url)) this.url = this.#urls[0];
+  }
+
+  /**
+   * Retries until the timeout, so the request must be idempotent.
+   * @param {string} method
+   * @param {string} path Starts with a slash.
+   * @param {RequestOptions} options
+   * @returns {Promise<ApiResponse>} A response with a 2xx status.
+   */
+  async sendRequest(method, path, { body, query = {}, signal, timeoutMs = this.timeoutMs }) {
+    const waitMs = Number(query.wait_ms) || 0;
+    const deadlineMs = performance.now() + checkTimeout('timeoutMs', timeoutMs) + waitMs;
+    const request = { method, target: path + formatQuery(query), body: JSON.stringify(body) };
+    let { url } = this;
+    /** @type {HostApiError | undefined} */
+    let lastError;
+    for (let attemptCount = 1; ; attemptCount++) {
+      const attemptTimeoutMs = Math.min(this.#attemptTimeoutMs + waitMs, deadlineMs - performance.now());
+      const result = await runWithTimeout(attemptTimeoutMs, signal, (timeout) => this.#sendOnce(url, request, timeout));
+      signal?.throwIfAborted();
+      if (!('error' in result)) {
+        if (this.#urls.includes(url)) this.url = url;
+        return result;
+      }
+      if (!RETRYABLE_STATUSES.includes(result.error.status)) throw result.error;
+      // A node's problem document explains more than another node's silence.
+      if (result.error.status !== 0 || !lastError?.status) lastError = result.error;
+
+      const nextUrl = this.#urls[(this.#urls.indexOf(url) + 1) % this.#urls.length];
+      if (this.url === url) this.url = nextUrl;
+      url = nextUrl;
+      const passCount = attemptCount / this.#urls.length;
+      const delayMs = Number.isInteger(passCount) ? Math.max(result.retryAfterMs, computeBackoffMs(passCount)) : 0;
+      if (performance.now() + delayMs >= deadlineMs - 1) throw lastError;
+      if (delayMs > 0) await sleep(delayMs, signal);
+    }
+  }
+
+  /**
+   * @param {string} url
+   * @param {{method: string, target: string, body?: string}} request
+   * @param {AbortSignal} signal
+   * @returns {Promise<ApiResponse | {error: HostApiError, retryAfterMs: number}>}
+   */
+  async #sendOnce(url, { method, target, body }, signal) {
+    const headers = { authorization: `Bearer ${this.#apiKey}`, ...(body && { 'content-type': 'application/json' }) };
+    let response, text;
+    try {
+      // Following a redirect would turn a POST into a GET.
+      response = await this.#fetch(url + target, { method, headers, body, signal, redirect: 'manual' });
+      text = await response.text();
+    } catch (/** @type {any} */ cause) {
+      const problem = { status: 0, code: 'unreachable', detail: `${url}: ${cause?.cause?.message || cause?.message}` };
+      return { error: new HostApiError(`${method} ${target}`, problem, { cause }), retryAfterMs: 0 };
+    }
+    const { status } = response;
+    const content = parseJson(text);
+    if (status === 204 || (response.ok && content !== undefined)) return { status, body: content };
+    const { code = 'invalid_response', detail = `${url} sent ${JSON.stringify(text.slice(0, 100))}` } = content ?? {};
+    return {
+      error: new HostApiError(`${method} ${target}`, { status, code, detail }),
+      retryAfterMs: 1000 * Number(response.headers.get('retry-after')) || 0,
+    };
+  }
+}
+
+/** @param {number} failureCount */
+export function computeBackoffMs(failureCount) {
+  return Math.min(MAX_BACKOFF_MS, INITIAL_BACKOFF_MS * 2 ** (failureCount - 1)) * (0.5 + Math.random() / 2);
+}
+
+/**
+ * @param {string} name
+ * @param {number} timeoutMs
+ */
+function checkTimeout(name, timeoutMs) {
+  if (typeof timeoutMs === 'number' && timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS) return timeoutMs;
+  throw new RangeError(`${name} must be a positive number of at most ${MAX_TIMEOUT_MS}, but is ${timeoutMs}`);
+}
+
+/**
+ * @param {string} url
+ * @param {number} index
+ */
+function parseBaseUrl(url, index) {
+  if (!/^\s*https?:\/\/[^@?#]+$/i.test(url)) {
+    throw new TypeError(`urls[${index}] must be an http: or https: URL without credentials, query or fragment`);
+  }
+  return new URL(url).href.replace(/\/$/, '');
+}
+
+/** @param {Query} query */
+function formatQuery(query) {
+  const parameters = Object.entries(query).flatMap(([name, value]) =>
+    value === undefined || value === null ? [] : `${encodeURIComponent(name)}=${encodeURIComponent(value)}`,
+  );
+  return parameters.length > 0 ? `?${parameters.join('&')}` : '';
+}
+
+/**
+ * @param {string} text
+ * @returns {any} `undefined` if `text` is not JSON.
+ */
+function parseJson(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return undefined;
+  }
+}

@@ -1,0 +1,72 @@
+// The example's test verifies certificates and digests that a real cluster made.
+import assert from 'node:assert/strict';
+import { generateKeyPairSync, sign } from 'node:crypto';
+import { test } from 'node:test';
+import { verifyCertificate, verifyRuling } from '../../host-client/index.js';
+import { computeDigest } from '../../host-client/ruling-digest.js';
+
+const { publicKey, privateKey } = generateKeyPairSync('ed25519');
+const KEY_SET = { keys: [/** @type {any} */ ({ ...publicKey.export({ format: 'jwk' }), kid: 'k1' })] };
+const ENTRY = { rank: 1, player_id: 'ana', reaction_us: 200_000, choice: 'b', correct: true, flags: [] };
+const RULING = {
+  room_id: 'r1',
+  question: 1,
+  cutoff_us: 10_000_000,
+  winner: 'ana',
+  ranked_count: 1,
+  digest: '',
+  winner_verified: false,
+  close_reason: 'deadline',
+  ranking: [ENTRY],
+};
+RULING.digest = await computeDigest(RULING);
+const CLAIMS = { room_id: 'r1', question: 1, digest: RULING.digest, winner: 'ana' };
+
+const encodeJson = (/** @type {unknown} */ value) => Buffer.from(JSON.stringify(value)).toString('base64url');
+
+function createCertificate(headerOverrides = {}, key = privateKey) {
+  const header = { alg: 'EdDSA', typ: 'fairbuzz-certificate', kid: 'k1', ...headerOverrides };
+  const input = `${encodeJson(header)}.${encodeJson(CLAIMS)}`;
+  return `${input}.${sign(null, Buffer.from(input), key).toString('base64url')}`;
+}
+
+test('accepts a signed ruling, also with a trailing line end', async () => {
+  assert.deepEqual(await verifyRuling(`${createCertificate()}\r\n`, KEY_SET, RULING), CLAIMS);
+});
+
+test('rejects an altered or foreign certificate', async () => {
+  /** @type {[string | undefined, RegExp][]} */
+  const cases = [
+    [createCertificate().replace(encodeJson(CLAIMS), encodeJson({ ...CLAIMS, winner: 'bo' })), /signature is invalid/],
+    [createCertificate({}, generateKeyPairSync('ed25519').privateKey), /signature is invalid/],
+    [createCertificate({ kid: 'k2' }), /kid="k2"/],
+    [createCertificate({ alg: 'none' }), /alg is "none"/],
+    [createCertificate({ typ: 'JWT' }), /typ is "JWT"/],
+    [createCertificate().slice(3), /header is not/],
+    [undefined, /not a compact JWS/],
+  ];
+  for (const [certificate, message] of cases) {
+    await assert.rejects(verifyCertificate(certificate, KEY_SET, RULING), { name: 'VerificationError', message });
+  }
+});
+
+test('rejects a change to any field of a ruling', async () => {
+  const entryChanges = [
+    { rank: 2 },
+    { player_id: 'bo' },
+    { reaction_us: 200_001 },
+    { reaction_us: 200_000.5 },
+    { choice: null },
+    { correct: null },
+    { flags: ['unexplained_delay'] },
+  ];
+  const changes = [
+    ...[{ room_id: 'r2' }, { question: 2 }, { cutoff_us: 1 }, { winner: null }, { digest: '00' }, { ranking: [] }],
+    ...[{ winner_verified: true }, { close_reason: 'all_responded' }, { close_reason: undefined }],
+    ...entryChanges.map((change) => ({ ranking: [{ ...ENTRY, ...change }] })),
+  ];
+  for (const change of changes) {
+    const verification = verifyRuling(createCertificate(), KEY_SET, { ...RULING, ...change });
+    await assert.rejects(verification, { name: 'VerificationError' }, JSON.stringify(change));
+  }
+});

@@ -1,0 +1,114 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { HostClient } from '../../host-client/index.js';
+import { createProblem, startFakeNode } from './fake-node.js';
+
+/** @param {{url: string}[]} nodes */
+function createHost(nodes, options = {}) {
+  return new HostClient({ urls: nodes.map((node) => node.url), apiKey: 'key\r\n', ...options });
+}
+
+test('fails over after a reset, a timeout, 502 and 503, with one idempotency key, and stays there', async (context) => {
+  const nodes = await Promise.all([
+    startFakeNode(context, () => 'reset'),
+    startFakeNode(context, () => 'hang'),
+    startFakeNode(context, () => ({ status: 502, body: '<html>' })),
+    startFakeNode(context, () => createProblem(503, 'unavailable')),
+    startFakeNode(context, () => ({ status: 201, body: { room_id: 'r1' } })),
+  ]);
+  const host = createHost(nodes, { attemptTimeoutMs: 2000 });
+
+  assert.deepEqual(await host.createRoom(), { room_id: 'r1' });
+  await host.createRoom();
+
+  const keys = nodes.flatMap((node) => node.requests.map((request) => request.body.idempotency_key));
+  assert.deepEqual(keys.slice(0, 5), Array(5).fill(keys[0]));
+  assert.deepEqual([keys.length, new Set(keys).size, host.url], [6, 2, nodes[4].url]);
+});
+
+test('waits for Retry-After before it returns to a node', async (context) => {
+  const overloaded = { ...createProblem(429, 'overloaded'), headers: { 'retry-after': '1' } };
+  const node = await startFakeNode(context, (_, index) => (index === 0 ? overloaded : { status: 204 }));
+  const startMs = performance.now();
+  await createHost([node]).closeRoom('r1');
+  assert.ok(performance.now() - startMs >= 990);
+  assert.equal(node.requests.length, 2);
+});
+
+for (const { reply, expectedCode } of [
+  { reply: createProblem(409, 'body_differs'), expectedCode: 'body_differs' },
+  { reply: { status: 200, body: '<html>' }, expectedCode: 'invalid_response' },
+  { reply: { status: 301, headers: { location: '/other' } }, expectedCode: 'invalid_response' },
+]) {
+  test(`reports status ${reply.status} as ${expectedCode} without a retry`, async (context) => {
+    const node = await startFakeNode(context, () => reply);
+    await assert.rejects(createHost([node]).createRoom(), { status: reply.status, code: expectedCode });
+    assert.equal(node.requests.length, 1);
+  });
+}
+
+test('stops at the timeout, or when the signal aborts', async (context) => {
+  const host = createHost([await startFakeNode(context, () => 'hang')]);
+  await assert.rejects(host.getRoom('r1', { timeoutMs: 100 }), { status: 0, code: 'unreachable', detail: /timeout/ });
+  await assert.rejects(host.getRoom('r1', { signal: AbortSignal.timeout(50) }), { name: 'TimeoutError' });
+});
+
+test('encodes IDs, and refuses those that would address another resource', async (context) => {
+  const node = await startFakeNode(context, () => ({ status: 204 }));
+  const host = createHost([{ url: `${node.url}/n1/` }]);
+  for (const playerId of /** @type {any[]} */ (['..', '.', '', undefined, '\ud800'])) {
+    await assert.rejects(host.removePlayer('r1', playerId), /after "\/players\/" is not a valid path segment/);
+  }
+  await host.removePlayer('r1', 'a/b?é');
+  assert.deepEqual(node.requests, [
+    { method: 'DELETE', path: '/n1/v1/rooms/r1/players/a%2Fb%3F%C3%A9', query: {}, body: null },
+  ]);
+});
+
+test('rejects invalid options', () => {
+  assert.throws(() => createHost([]), /urls must be/);
+  assert.throws(() => createHost([{ url: 'node.test:7400' }]), /urls\[0\] must be an http/);
+  assert.throws(() => createHost([{ url: 'http://node.test' }], { apiKey: undefined }), /apiKey/);
+  assert.throws(() => createHost([{ url: 'http://node.test' }], { timeoutMs: NaN }), /timeoutMs .* NaN/);
+});
+
+test('reads a list through an empty page', async (context) => {
+  const pages = [
+    { players: ['a'], next: 'x y+' },
+    { players: [], next: '' },
+    { players: ['b'], next: null },
+  ];
+  const node = await startFakeNode(context, (_, index) => ({ body: pages[index] }));
+  const players = [];
+  for await (const player of createHost([node]).listPlayers('r1')) players.push(player);
+  assert.deepEqual(players, ['a', 'b']);
+  assert.equal(node.requests[1].query.after, 'x y+');
+});
+
+test('waits for a ruling and joins its pages', async (context) => {
+  const node = await startFakeNode(context, ({ query }, index) =>
+    index < 2
+      ? { status: 202, body: { status: 'collecting' } }
+      : { body: { ranked_count: 3, ranking: ['a', 'b', 'c'].splice(Number(query.offset ?? 0), 2) } },
+  );
+  const host = createHost([node]);
+  assert.equal(await host.getRuling('r1', 1), undefined);
+  assert.deepEqual((await host.waitForRuling('r1', 1)).ranking, ['a', 'b', 'c']);
+});
+
+test('splits a bulk opening, and retries only the rooms that were unavailable', async (context) => {
+  /** @type {Record<string, number[]>} */
+  const failures = { r1: [503], r2: [409] };
+  const node = await startFakeNode(context, ({ body }) => ({
+    body: {
+      results: body.rooms.map((/** @type {any} */ room) => ({ ...room, status: failures[room.room_id]?.pop() ?? 201 })),
+    },
+  }));
+  const rooms = Array.from({ length: 1500 }, (_, index) => ({ room_id: `r${index}`, question: 1 }));
+
+  const results = await createHost([node]).openQuestions(rooms, { prompt: 'Go' });
+
+  const expectedResults = rooms.map((room) => ({ ...room, status: room.room_id === 'r2' ? 409 : 201 }));
+  assert.deepEqual(results, expectedResults);
+  assert.deepEqual(node.requests.map((request) => request.body.rooms.length).sort(), [1, 1000, 500]);
+});
