@@ -64,7 +64,7 @@
 
 /**
  * @typedef {QuestionId & {cutoff_us: number, winner: string | null, ranked_count: number, digest: string,
- *   winner_verified?: boolean, close_reason?: string, ranking: RankingEntry[]}} Ruling
+ *   winner_verified?: boolean, close_reason?: string, ranking: RankingEntry[]}} FullRuling
  */
 
 /**

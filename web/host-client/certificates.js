@@ -1,6 +1,6 @@
 import { VerificationError } from './errors.js';
 import { computeDigest } from './ruling-digest.js';
-/** @import { Certificate, QuestionId, Ruling, SigningKeySet } from './api-types.js' */
+/** @import { Certificate, QuestionId, FullRuling, SigningKeySet } from './api-types.js' */
 
 const COMPACT_JWS_PATTERN = /^([\w-]+)\.([\w-]+)\.([\w-]{86})$/;
 
@@ -39,7 +39,7 @@ export async function verifyCertificate(certificate, keySet, expected) {
  * Verifies, without network access, that `ruling` and its whole ranking are what the cluster signed.
  * @param {string | undefined} certificate
  * @param {SigningKeySet} keySet
- * @param {Ruling} ruling
+ * @param {FullRuling} ruling
  * @returns {Promise<Certificate>} Its `winner` reflects judgements, unlike `ruling.winner`.
  */
 export async function verifyRuling(certificate, keySet, ruling) {

@@ -183,7 +183,7 @@ export class HostClient {
    * @param {string} roomId
    * @param {number} question
    * @param {CallOptions & {wait_ms?: number, offset?: number, limit?: number, replica?: 'local'}} [options]
-   * @returns {Promise<Api.Ruling | undefined>}
+   * @returns {Promise<Api.FullRuling | undefined>}
    */
   async getRuling(roomId, question, options) {
     const path = formatPath`/v1/rooms/${roomId}/questions/${question}/ruling`;
@@ -202,7 +202,7 @@ export class HostClient {
    * @param {string} roomId
    * @param {number} question
    * @param {CallOptions & {limit?: number}} [options]
-   * @returns {Promise<Api.Ruling>}
+   * @returns {Promise<Api.FullRuling>}
    */
   async waitForRuling(roomId, question, options) {
     for (;;) {

@@ -1,11 +1,11 @@
 import { VerificationError } from './errors.js';
-/** @import { Ruling } from './api-types.js' */
+/** @import { FullRuling } from './api-types.js' */
 
 const ENCODER = new TextEncoder();
 
 /**
  * Returns the digest that docs/protocol.md defines, as 64 hexadecimal digits.
- * @param {Ruling} ruling Must hold its whole ranking.
+ * @param {FullRuling} ruling Must hold its whole ranking.
  */
 export async function computeDigest(ruling) {
   const writer = new BinaryWriter();

@@ -45,10 +45,10 @@ export function bindElement(element, keys, beginPress) {
     if (event.type === 'keydown' && !event.repeat) beginPress(event)?.commit();
   }
 
-  /** @param {MouseEvent} event */
+  /** @param {PointerEvent} event */
   function handleClick(event) {
     // Assistive technology activates an element without a pointer or key event.
-    if (event.detail === 0 && isEnabled()) beginPress(event)?.commit();
+    if ((event.detail === 0 || event.pointerType === '') && isEnabled()) beginPress(event)?.commit();
   }
 
   target.addEventListener('pointerdown', handlePointerDown, options);

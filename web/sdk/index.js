@@ -15,6 +15,6 @@ export { joinRoom, Player } from './player.js';
 /** @typedef {import('./messages.js').Refusal} Refusal */
 /** @typedef {import('./messages.js').RefusalReason} RefusalReason */
 /** @typedef {import('./messages.js').Ruling} Ruling */
-/** @typedef {import('./messages.js').RankingEntry} RankingEntry */
-/** @typedef {import('./messages.js').Judgement} Judgement */
+/** @typedef {import('./messages.js').TopEntry} TopEntry */
+/** @typedef {import('./messages.js').JudgedOutcome} JudgedOutcome */
 /** @typedef {import('./messages.js').ProtocolError} ProtocolError */

@@ -28,7 +28,7 @@
  * @property {true} [passed]
  */
 
-/** @typedef {{rank: number, player_id: string, reaction_us: number, correct?: boolean}} RankingEntry */
+/** @typedef {{rank: number, player_id: string, reaction_us: number, correct?: boolean}} TopEntry */
 
 /**
  * @typedef {object} Ruling
@@ -39,20 +39,20 @@
  * @property {number} ranked_count
  * @property {number} [cutoff_us]
  * @property {string} [close_reason] `voided` if the host voided the open question.
- * @property {RankingEntry} [winner_entry]
- * @property {RankingEntry[]} top The first 10 ranking entries.
+ * @property {TopEntry} [winner_entry]
+ * @property {TopEntry[]} top The first 10 ranking entries.
  * @property {Outcome} you
  */
 
 /**
  * A question's outcome after the host voided it or disqualified a player.
- * @typedef {object} Judgement
+ * @typedef {object} JudgedOutcome
  * @property {'outcome'} type
  * @property {number} question
  * @property {number} judgement_count
  * @property {boolean} voided
  * @property {string | null} winner
- * @property {RankingEntry} [winner_entry]
+ * @property {TopEntry} [winner_entry]
  * @property {string[]} disqualified Only the recipient, and players in the ruling's `top` or `winner_entry`.
  */
 
@@ -74,7 +74,7 @@
 /** @typedef {{type: 'refusal', question: number, reason: RefusalReason, detail: string}} Refusal */
 /** @typedef {{type: 'error', code: string, detail: string}} ProtocolError */
 /**
- * @typedef {Welcome | Move | Ping | Prompt | Recap | Cutoff | Receipt | Refusal | Ruling | Judgement
+ * @typedef {Welcome | Move | Ping | Prompt | Recap | Cutoff | Receipt | Refusal | Ruling | JudgedOutcome
  *   | ProtocolError} ServerMessage
  */
 

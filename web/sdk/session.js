@@ -31,7 +31,7 @@ const DEDUPLICATION_WINDOW_SIZE = 32;
  * @property {Messages.Receipt} receipt
  * @property {Messages.Refusal} refusal
  * @property {Messages.Ruling} ruling
- * @property {Messages.Judgement} judgement
+ * @property {Messages.JudgedOutcome} judgement
  * @property {Messages.ProtocolError} error
  */
 
@@ -148,7 +148,7 @@ export class Session {
     if (submission && !this.round) this.summary = updateSummary(this.summary, submission);
   }
 
-  /** @param {Messages.Judgement} judgement */
+  /** @param {Messages.JudgedOutcome} judgement */
   #handleJudgement(judgement) {
     if (judgement.judgement_count <= (this.#judgementCounts.get(judgement.question) ?? 0)) return;
     this.#judgementCounts.set(judgement.question, judgement.judgement_count);

@@ -1,6 +1,7 @@
 // The example's test verifies certificates and digests that a real cluster made.
 import assert from 'node:assert/strict';
 import { generateKeyPairSync, sign } from 'node:crypto';
+import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { verifyCertificate, verifyRuling } from '../../host-client/index.js';
 import { computeDigest } from '../../host-client/ruling-digest.js';
@@ -68,5 +69,16 @@ test('rejects a change to any field of a ruling', async () => {
   for (const change of changes) {
     const verification = verifyRuling(createCertificate(), KEY_SET, { ...RULING, ...change });
     await assert.rejects(verification, { name: 'VerificationError' }, JSON.stringify(change));
+  }
+});
+
+test('computes the digests of the rulings that release 0.1.0 stored', async () => {
+  const url = new URL('../../../fairbuzz-cli/src/test/resources/stored-format-1/responses.json', import.meta.url);
+  const responses = Object.entries(JSON.parse(readFileSync(url, 'utf8')));
+  const rulings = responses.filter(([path]) => path.endsWith('/ruling')).map(([, text]) => JSON.parse(text));
+  assert.ok(rulings.length > 0);
+  for (const ruling of rulings) {
+    assert.equal(await computeDigest(ruling), ruling.digest);
+    assert.notEqual(await computeDigest({ ...ruling, winner_verified: true }), ruling.digest);
   }
 });

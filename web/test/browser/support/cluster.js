@@ -26,7 +26,16 @@ export class Cluster {
 
   async start() {
     this.#dataDirectory = await mkdtemp(join(tmpdir(), 'fairbuzz-browser-'));
-    const args = ['cluster', 'start', '--nodes', '3', '--data-dir', this.#dataDirectory, '--base-port', '0'];
+    const args = [
+      'cluster',
+      'start',
+      '--nodes',
+      '3',
+      '--data-dir',
+      this.#dataDirectory,
+      '--base-port',
+      process.env.FAIRBUZZ_BASE_PORT ?? '0',
+    ];
     const launcher = spawn(join(REPOSITORY_DIRECTORY, 'bin/fairbuzz'), args, {
       stdio: ['ignore', 'ignore', 'inherit'],
     });

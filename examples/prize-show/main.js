@@ -1,0 +1,36 @@
+import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { HostClient } from '@fairbuzz/host-client';
+import { Ledger } from './ledger.js';
+import { payWinners } from './payouts.js';
+import { runRoom } from './rooms.js';
+/** @import { Show } from './rooms.js' */
+
+const [manifestPath, showPath, stateDirectory] = process.argv.slice(2);
+if (!stateDirectory) {
+  console.error('Usage: node main.js CLUSTER_JSON SHOW_JSON STATE_DIRECTORY');
+  process.exit(2);
+}
+
+// TextDecoder removes a byte order mark.
+const readJson = (/** @type {string} */ path) => JSON.parse(new TextDecoder().decode(readFileSync(path)));
+/** @type {{api_key: string, nodes: {http_url: string}[]}} */
+const manifest = readJson(manifestPath);
+/** @type {Show} */
+const show = readJson(showPath);
+if (!show.id || !Number.isInteger(show.prize_cents)) throw new Error(`${showPath} needs an id and integer prize_cents`);
+const host = new HostClient({ urls: manifest.nodes.map((node) => node.http_url), apiKey: manifest.api_key });
+
+mkdirSync(stateDirectory, { recursive: true });
+const keysPath = join(stateDirectory, 'jwks.json');
+if (!existsSync(keysPath)) {
+  writeFileSync(`${keysPath}.tmp`, JSON.stringify(await host.getSigningKeys()), { flush: true });
+  renameSync(`${keysPath}.tmp`, keysPath);
+}
+const ledger = new Ledger(join(stateDirectory, 'ledger.jsonl'));
+
+const controller = new AbortController();
+await Promise.all([
+  payWinners(host, show, { ledger, keySet: readJson(keysPath), signal: controller.signal }),
+  Promise.all(show.rooms.map((_, roomIndex) => runRoom(host, show, roomIndex, ledger))).then(() => controller.abort()),
+]);
