@@ -24,6 +24,16 @@ public final class HostLimits {
     public static final int MAX_WAIT_MS = 30_000;
     public static final int MAX_PAGE_SIZE = 10_000;
     public static final int DEFAULT_FEED_PAGE_SIZE = 1_000;
+    public static final int DEFAULT_LIST_PAGE_SIZE = 100;
+    public static final int MAX_LIST_PAGE_SIZE = 1_000;
+    public static final int MAX_NAME_BYTES = 128;
+    public static final int MAX_REASON_BYTES = 500;
+    public static final int MIN_RETENTION_S = 10;
+    public static final int MAX_RETENTION_S = 3_650 * 86_400;
+    public static final int MAX_BULK_ROOM_COUNT = 1_000;
+
+    /** Limits the room count of a bulk opening times the size of its question body. */
+    public static final int MAX_BULK_BYTES = 20 << 20;
 
     private HostLimits() {}
 
@@ -37,6 +47,18 @@ public final class HostLimits {
     /** Returns whether {@code choice} is at most 128 bytes of UTF-8. */
     public static boolean isValidChoice(String choice) {
         return isUtf8Within(choice, MAX_CHOICE_BYTES);
+    }
+
+    /** Returns whether a room name or idempotency key is 1 to 128 bytes of UTF-8 without control characters. */
+    public static boolean isValidName(String name) {
+        return !name.isEmpty()
+                && isUtf8Within(name, MAX_NAME_BYTES)
+                && name.chars().noneMatch(Character::isISOControl);
+    }
+
+    /** Returns whether {@code reason} is at most 500 bytes of UTF-8 and not blank. */
+    public static boolean isValidReason(String reason) {
+        return !reason.trim().isEmpty() && isUtf8Within(reason, MAX_REASON_BYTES);
     }
 
     /** A JSON escape can produce an unpaired surrogate, which has no UTF-8 encoding. */

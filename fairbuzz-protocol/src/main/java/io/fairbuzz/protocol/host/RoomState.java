@@ -1,6 +1,8 @@
 package io.fairbuzz.protocol.host;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response of {@code GET /v1/rooms/{room_id}}.
@@ -18,4 +20,7 @@ public record RoomState(
         boolean questionOpen,
         long minAllowanceMs,
         long maxLinkDelayMs,
-        List<String> endpoints) {}
+        List<String> endpoints,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String name,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer retentionS,
+        boolean closed) {}

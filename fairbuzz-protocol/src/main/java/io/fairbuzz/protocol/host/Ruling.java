@@ -1,5 +1,6 @@
 package io.fairbuzz.protocol.host;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param winner null if nobody qualifies
  * @param rankedCount the entry count of the whole ranking, whatever the page
  * @param digest see {@link RulingDigest}
+ * @param winnerVerified null, like {@code closeReason}, for a ruling of release 0.1.0
  */
 public record Ruling(
         String roomId,
@@ -17,8 +19,22 @@ public record Ruling(
         @Nullable String winner,
         int rankedCount,
         String digest,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean winnerVerified,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String closeReason,
         List<RankingEntry> ranking) {
+    public Ruling(
+            String roomId,
+            int question,
+            long cutoffUs,
+            @Nullable String winner,
+            int rankedCount,
+            String digest,
+            List<RankingEntry> ranking) {
+        this(roomId, question, cutoffUs, winner, rankedCount, digest, null, null, ranking);
+    }
+
     public Ruling withRanking(List<RankingEntry> entries) {
-        return new Ruling(roomId, question, cutoffUs, winner, rankedCount, digest, entries);
+        return new Ruling(
+                roomId, question, cutoffUs, winner, rankedCount, digest, winnerVerified, closeReason, entries);
     }
 }

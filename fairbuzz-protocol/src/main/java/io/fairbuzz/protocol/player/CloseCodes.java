@@ -9,7 +9,13 @@ public final class CloseCodes {
     public static final int GOING_AWAY = 1001;
 
     public static final int FRAME_TOO_LARGE = 1009;
+
+    /**
+     * The token gives no access. The client must not reconnect with it. The close reason is {@code banned}, {@code removed}, {@code room_closed} or
+     * {@code token_expired}, or other text for an invalid token.
+     */
     public static final int INVALID_TOKEN = 4001;
+
     public static final int TRY_NEXT_ENDPOINT = 4002;
 
     /** Another session of the player joined. The client must not reconnect. */

@@ -3,6 +3,8 @@ package io.fairbuzz.protocol.player;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable buffer of UTF-8 JSON text. Unlike a {@code JsonGenerator} it accepts incomplete documents, so the part of
@@ -63,6 +65,23 @@ public final class JsonBuffer {
             appendSyntax(value);
         }
         return appendSyntax("\"");
+    }
+
+    JsonBuffer appendNullableString(@Nullable String value) {
+        return value == null ? appendSyntax("null") : appendString(value);
+    }
+
+    /** Appends {@code syntax} and {@code value}, or nothing if {@code value} is null. */
+    JsonBuffer appendOptionalField(String syntax, @Nullable String value) {
+        return value == null ? this : appendSyntax(syntax).appendString(value);
+    }
+
+    JsonBuffer appendStrings(List<String> values) {
+        appendSyntax("[");
+        for (int index = 0; index < values.size(); index++) {
+            appendSyntax(index == 0 ? "" : ",").appendString(values.get(index));
+        }
+        return appendSyntax("]");
     }
 
     private static boolean needsEncoding(String value) {

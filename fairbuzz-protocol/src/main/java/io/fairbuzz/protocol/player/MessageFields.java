@@ -48,7 +48,17 @@ final class MessageFields {
         YOU,
         STATUS,
         RANK,
-        CODE;
+        CODE,
+        ENDPOINT,
+        ROLE,
+        WINNER_ENTRY,
+        CLOSE_REASON,
+        CORRECT,
+        PASSED,
+        LATE,
+        JUDGEMENT_COUNT,
+        VOIDED,
+        DISQUALIFIED;
 
         String getWireName() {
             return name().toLowerCase(Locale.ROOT);
@@ -109,6 +119,16 @@ final class MessageFields {
     @Nullable
     String getOptionalString(Field field) throws MalformedMessageException {
         return hasValue(field) ? getString(field) : null;
+    }
+
+    @Nullable
+    Boolean getOptionalBoolean(Field field) throws MalformedMessageException {
+        return hasValue(field) ? getValue(field, Boolean.class, "a boolean") : null;
+    }
+
+    boolean getBoolean(Field field, boolean defaultValue) throws MalformedMessageException {
+        Boolean value = getOptionalBoolean(field);
+        return value == null ? defaultValue : value;
     }
 
     long getLong(Field field, long minimum, long maximum) throws MalformedMessageException {

@@ -5,7 +5,24 @@ import org.jspecify.annotations.Nullable;
 
 /** A message from the server to a player. Reasons and statuses are strings because a later server may add some. */
 public sealed interface ServerMessage {
-    record Welcome(String roomId, String playerId, List<String> endpoints) implements ServerMessage {}
+    /**
+     * The join is accepted.
+     *
+     * @param endpoint the serving node's own URL
+     */
+    record Welcome(
+            String roomId,
+            String playerId,
+            List<String> endpoints,
+            @Nullable String endpoint,
+            boolean spectator) implements ServerMessage {
+        public Welcome(String roomId, String playerId, List<String> endpoints) {
+            this(roomId, playerId, endpoints, null, false);
+        }
+    }
+
+    /** The node will stop. The client joins one of {@code endpoints}, and keeps this connection until it is welcomed. */
+    record Move(List<String> endpoints) implements ServerMessage {}
 
     /** Until the next ping, no gap between frames exceeds {@code nextMillis}. */
     record Ping(long id, int nextMillis) implements ServerMessage {}
@@ -26,8 +43,63 @@ public sealed interface ServerMessage {
 
     record Refusal(int question, String reason, String detail) implements ServerMessage {}
 
+    /**
+     * A question's result. The components after {@code you} are null from a server of release 0.1.0.
+     *
+     * @param winnerEntry present whenever there is a winner, even one outside {@code top}
+     */
     record Ruling(
-            int question, String digest, @Nullable String winner, int rankedCount, List<TopEntry> top, Outcome you)
+            int question,
+            String digest,
+            @Nullable String winner,
+            int rankedCount,
+            List<TopEntry> top,
+            Outcome you,
+            @Nullable TopEntry winnerEntry,
+            @Nullable Long cutoffMicros,
+            @Nullable String closeReason)
+            implements ServerMessage {
+        public Ruling(
+                int question,
+                String digest,
+                @Nullable String winner,
+                int rankedCount,
+                List<TopEntry> top,
+                Outcome you) {
+            this(question, digest, winner, rankedCount, top, you, null, null, null);
+        }
+
+        /** Returns the same ruling as another player receives it. */
+        public Ruling withOutcome(Outcome outcome) {
+            return new Ruling(
+                    question, digest, winner, rankedCount, top, outcome, winnerEntry, cutoffMicros, closeReason);
+        }
+    }
+
+    /**
+     * What a reloaded client has lost of the question whose ruling or prompt follows.
+     *
+     * @param late whether the player's answer arrived after the ruling
+     */
+    record Recap(
+            int question,
+            String promptJson,
+            int answerWindowMillis,
+            @Nullable String choice,
+            boolean late) implements ServerMessage {}
+
+    /**
+     * The {@code outcome} message: a question's result after {@code judgementCount} judgements.
+     *
+     * @param disqualified only those disqualified players whom the recipient's ruling shows, the recipient included
+     */
+    record JudgedOutcome(
+            int question,
+            int judgementCount,
+            boolean voided,
+            @Nullable String winner,
+            @Nullable TopEntry winnerEntry,
+            List<String> disqualified)
             implements ServerMessage {}
 
     /** The {@code error} message: the reply to a malformed frame. */
@@ -36,12 +108,35 @@ public sealed interface ServerMessage {
     /** A message of a type that this version does not define. Clients ignore it. */
     record Unknown(String type) implements ServerMessage {}
 
-    record TopEntry(int rank, String playerId, long reactionMicros) {}
+    /**
+     * A ranked answer.
+     *
+     * @param correct null if the question has no correct choices
+     * @param choice given only in a winner's entry
+     */
+    record TopEntry(
+            int rank,
+            String playerId,
+            long reactionMicros,
+            @Nullable Boolean correct,
+            @Nullable String choice) {
+        public TopEntry(int rank, String playerId, long reactionMicros) {
+            this(rank, playerId, reactionMicros, null, null);
+        }
+    }
 
     /** The {@code you} field of a ruling. */
     record Outcome(
             String status,
             @Nullable Integer rank,
             @Nullable Long reactionMicros,
-            @Nullable String reason) {}
+            @Nullable String reason,
+            @Nullable String choice,
+            @Nullable Boolean correct,
+            boolean eligible,
+            boolean passed) {
+        public Outcome(String status, @Nullable Integer rank, @Nullable Long reactionMicros, @Nullable String reason) {
+            this(status, rank, reactionMicros, reason, null, null, true, false);
+        }
+    }
 }

@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fairbuzz.protocol.player.MessageFields.Field;
 import io.fairbuzz.protocol.player.ServerMessage.Cutoff;
 import io.fairbuzz.protocol.player.ServerMessage.FrameError;
+import io.fairbuzz.protocol.player.ServerMessage.JudgedOutcome;
+import io.fairbuzz.protocol.player.ServerMessage.Move;
 import io.fairbuzz.protocol.player.ServerMessage.Outcome;
 import io.fairbuzz.protocol.player.ServerMessage.Ping;
 import io.fairbuzz.protocol.player.ServerMessage.Prompt;
+import io.fairbuzz.protocol.player.ServerMessage.Recap;
 import io.fairbuzz.protocol.player.ServerMessage.Receipt;
 import io.fairbuzz.protocol.player.ServerMessage.Refusal;
 import io.fairbuzz.protocol.player.ServerMessage.Ruling;
@@ -43,7 +46,25 @@ public final class ServerMessageCodec {
                 new Welcome(
                         fields.getString(Field.ROOM_ID),
                         fields.getString(Field.PLAYER_ID),
-                        fields.getList(Field.ENDPOINTS, String.class, "an array of strings"));
+                        decodeStrings(fields, Field.ENDPOINTS),
+                        fields.getOptionalString(Field.ENDPOINT),
+                        "spectator".equals(fields.getOptionalString(Field.ROLE)));
+            case "move" -> new Move(decodeStrings(fields, Field.ENDPOINTS));
+            case "recap" ->
+                new Recap(
+                        fields.getInt(Field.QUESTION),
+                        fields.getValue(Field.PROMPT, String.class, "a JSON value"),
+                        fields.getInt(Field.ANSWER_WINDOW_MS),
+                        fields.getOptionalString(Field.CHOICE),
+                        fields.getBoolean(Field.LATE, false));
+            case "outcome" ->
+                new JudgedOutcome(
+                        fields.getInt(Field.QUESTION),
+                        fields.getInt(Field.JUDGEMENT_COUNT),
+                        fields.getBoolean(Field.VOIDED, false),
+                        fields.getOptionalString(Field.WINNER),
+                        decodeWinnerEntry(fields),
+                        decodeStrings(fields, Field.DISQUALIFIED));
             case "error" -> new FrameError(fields.getString(Field.CODE), fields.getString(Field.DETAIL));
             default -> new Unknown(type);
         };
@@ -72,6 +93,7 @@ public final class ServerMessageCodec {
         } else if (message instanceof Ruling ruling) {
             appendRulingPrefix(
                     ruling.question(), ruling.digest(), ruling.winner(), ruling.rankedCount(), ruling.top(), output);
+            appendRulingDetails(ruling.winnerEntry(), ruling.cutoffMicros(), ruling.closeReason(), output);
             appendRulingSuffix(ruling.you(), output);
         } else if (message instanceof Cutoff cutoff) {
             output.appendSyntax("{\"type\":\"cutoff\",\"question\":").appendNumber(cutoff.question());
@@ -84,6 +106,14 @@ public final class ServerMessageCodec {
             output.appendSyntax(",\"detail\":").appendString(refusal.detail()).appendSyntax("}");
         } else if (message instanceof Welcome welcome) {
             appendWelcome(welcome, output);
+        } else if (message instanceof Move move) {
+            output.appendSyntax("{\"type\":\"move\",\"endpoints\":")
+                    .appendStrings(move.endpoints())
+                    .appendSyntax("}");
+        } else if (message instanceof Recap recap) {
+            appendRecap(recap, output);
+        } else if (message instanceof JudgedOutcome outcome) {
+            appendJudgedOutcome(outcome, output);
         } else if (message instanceof FrameError error) {
             output.appendSyntax("{\"type\":\"error\",\"code\":").appendString(error.code());
             output.appendSyntax(",\"detail\":").appendString(error.detail()).appendSyntax("}");
@@ -118,21 +148,24 @@ public final class ServerMessageCodec {
             JsonBuffer output) {
         output.appendSyntax("{\"type\":\"ruling\",\"question\":").appendNumber(question);
         output.appendSyntax(",\"digest\":").appendString(digest).appendSyntax(",\"winner\":");
-        if (winner == null) {
-            output.appendSyntax("null");
-        } else {
-            output.appendString(winner);
-        }
+        output.appendNullableString(winner);
         output.appendSyntax(",\"ranked_count\":").appendNumber(rankedCount).appendSyntax(",\"top\":[");
         for (int index = 0; index < top.size(); index++) {
-            TopEntry entry = top.get(index);
-            output.appendSyntax(index == 0 ? "{\"rank\":" : ",{\"rank\":").appendNumber(entry.rank());
-            output.appendSyntax(",\"player_id\":").appendString(entry.playerId());
-            output.appendSyntax(",\"reaction_us\":")
-                    .appendNumber(entry.reactionMicros())
-                    .appendSyntax("}");
+            appendEntry(top.get(index), output.appendSyntax(index == 0 ? "" : ","));
         }
         output.appendSyntax("]");
+    }
+
+    private static void appendRulingDetails(
+            @Nullable TopEntry winnerEntry,
+            @Nullable Long cutoffMicros,
+            @Nullable String closeReason,
+            JsonBuffer output) {
+        appendWinnerEntry(winnerEntry, output);
+        if (cutoffMicros != null) {
+            output.appendSyntax(",\"cutoff_us\":").appendNumber(cutoffMicros);
+        }
+        output.appendOptionalField(",\"close_reason\":", closeReason);
     }
 
     public static void appendRulingSuffix(Outcome you, JsonBuffer output) {
@@ -143,20 +176,64 @@ public final class ServerMessageCodec {
         if (you.reactionMicros() != null) {
             output.appendSyntax(",\"reaction_us\":").appendNumber(you.reactionMicros());
         }
-        if (you.reason() != null) {
-            output.appendSyntax(",\"reason\":").appendString(you.reason());
+        output.appendOptionalField(",\"reason\":", you.reason());
+        appendChoice(you.choice(), you.correct(), output);
+        if (!you.eligible()) {
+            output.appendSyntax(",\"eligible\":false");
         }
-        output.appendSyntax("}}");
+        output.appendSyntax(you.passed() ? ",\"passed\":true}}" : "}}");
+    }
+
+    private static void appendWinnerEntry(@Nullable TopEntry entry, JsonBuffer output) {
+        if (entry != null) {
+            appendEntry(entry, output.appendSyntax(",\"winner_entry\":"));
+        }
+    }
+
+    private static void appendEntry(TopEntry entry, JsonBuffer output) {
+        output.appendSyntax("{\"rank\":").appendNumber(entry.rank());
+        output.appendSyntax(",\"player_id\":").appendString(entry.playerId());
+        output.appendSyntax(",\"reaction_us\":").appendNumber(entry.reactionMicros());
+        appendChoice(entry.choice(), entry.correct(), output);
+        output.appendSyntax("}");
+    }
+
+    private static void appendChoice(@Nullable String choice, @Nullable Boolean correct, JsonBuffer output) {
+        output.appendOptionalField(",\"choice\":", choice);
+        if (correct != null) {
+            output.appendSyntax(correct ? ",\"correct\":true" : ",\"correct\":false");
+        }
     }
 
     private static void appendWelcome(Welcome welcome, JsonBuffer output) {
         output.appendSyntax("{\"type\":\"welcome\",\"room_id\":").appendString(welcome.roomId());
-        output.appendSyntax(",\"player_id\":").appendString(welcome.playerId()).appendSyntax(",\"endpoints\":[");
-        for (int index = 0; index < welcome.endpoints().size(); index++) {
-            output.appendSyntax(index == 0 ? "" : ",")
-                    .appendString(welcome.endpoints().get(index));
-        }
-        output.appendSyntax("]}");
+        output.appendSyntax(",\"player_id\":").appendString(welcome.playerId());
+        output.appendSyntax(",\"endpoints\":").appendStrings(welcome.endpoints());
+        output.appendOptionalField(",\"endpoint\":", welcome.endpoint());
+        output.appendSyntax(welcome.spectator() ? ",\"role\":\"spectator\"}" : "}");
+    }
+
+    private static void appendRecap(Recap recap, JsonBuffer output) {
+        output.appendSyntax("{\"type\":\"recap\",\"question\":").appendNumber(recap.question());
+        output.appendSyntax(",\"prompt\":").appendRaw(recap.promptJson().getBytes(UTF_8));
+        output.appendSyntax(",\"answer_window_ms\":").appendNumber(recap.answerWindowMillis());
+        output.appendOptionalField(",\"choice\":", recap.choice());
+        output.appendSyntax(recap.late() ? ",\"late\":true}" : "}");
+    }
+
+    private static void appendJudgedOutcome(JudgedOutcome outcome, JsonBuffer output) {
+        output.appendSyntax("{\"type\":\"outcome\",\"question\":").appendNumber(outcome.question());
+        output.appendSyntax(",\"judgement_count\":").appendNumber(outcome.judgementCount());
+        output.appendSyntax(",\"voided\":" + outcome.voided());
+        output.appendSyntax(",\"winner\":").appendNullableString(outcome.winner());
+        appendWinnerEntry(outcome.winnerEntry(), output);
+        output.appendSyntax(",\"disqualified\":")
+                .appendStrings(outcome.disqualified())
+                .appendSyntax("}");
+    }
+
+    private static List<String> decodeStrings(MessageFields fields, Field field) throws MalformedMessageException {
+        return fields.getList(field, String.class, "an array of strings");
     }
 
     private static Prompt decodePrompt(MessageFields fields) throws MalformedMessageException {
@@ -166,14 +243,13 @@ public final class ServerMessageCodec {
                 fields.getValue(Field.PROMPT, String.class, "a JSON value"),
                 fields.getInt(Field.ANSWER_WINDOW_MS),
                 fields.hasValue(Field.ELAPSED_US) ? fields.getMicros(Field.ELAPSED_US) : 0,
-                !fields.hasValue(Field.ELIGIBLE) || fields.getValue(Field.ELIGIBLE, Boolean.class, "a boolean"));
+                fields.getBoolean(Field.ELIGIBLE, true));
     }
 
     private static Ruling decodeRuling(MessageFields fields) throws MalformedMessageException {
         List<TopEntry> top = new ArrayList<>();
         for (MessageFields entry : fields.getList(Field.TOP, MessageFields.class, "an array of objects")) {
-            top.add(new TopEntry(
-                    entry.getInt(Field.RANK), entry.getString(Field.PLAYER_ID), entry.getMicros(Field.REACTION_US)));
+            top.add(decodeEntry(entry));
         }
         MessageFields you = fields.getValue(Field.YOU, MessageFields.class, "an object");
         return new Ruling(
@@ -186,6 +262,28 @@ public final class ServerMessageCodec {
                         you.getString(Field.STATUS),
                         you.hasValue(Field.RANK) ? you.getInt(Field.RANK) : null,
                         you.hasValue(Field.REACTION_US) ? you.getMicros(Field.REACTION_US) : null,
-                        you.getOptionalString(Field.REASON)));
+                        you.getOptionalString(Field.REASON),
+                        you.getOptionalString(Field.CHOICE),
+                        you.getOptionalBoolean(Field.CORRECT),
+                        you.getBoolean(Field.ELIGIBLE, true),
+                        you.getBoolean(Field.PASSED, false)),
+                decodeWinnerEntry(fields),
+                fields.hasValue(Field.CUTOFF_US) ? fields.getMicros(Field.CUTOFF_US) : null,
+                fields.getOptionalString(Field.CLOSE_REASON));
+    }
+
+    private static @Nullable TopEntry decodeWinnerEntry(MessageFields fields) throws MalformedMessageException {
+        return fields.hasValue(Field.WINNER_ENTRY)
+                ? decodeEntry(fields.getValue(Field.WINNER_ENTRY, MessageFields.class, "an object"))
+                : null;
+    }
+
+    private static TopEntry decodeEntry(MessageFields entry) throws MalformedMessageException {
+        return new TopEntry(
+                entry.getInt(Field.RANK),
+                entry.getString(Field.PLAYER_ID),
+                entry.getMicros(Field.REACTION_US),
+                entry.getOptionalBoolean(Field.CORRECT),
+                entry.getOptionalString(Field.CHOICE));
     }
 }

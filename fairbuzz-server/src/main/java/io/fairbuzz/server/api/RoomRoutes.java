@@ -88,7 +88,10 @@ final class RoomRoutes {
                 state.questionOpen(),
                 Durations.toMillis(state.settings().minAllowanceMicros()),
                 Durations.toMillis(state.settings().maxLinkDelayMicros()),
-                endpoints.selectEndpoints(roomId, 0));
+                endpoints.selectEndpoints(roomId, 0),
+                null,
+                null,
+                false);
     }
 
     private CompletableFuture<FullHttpResponse> createTokens(ApiRequest request) {

@@ -1,0 +1,25 @@
+package io.fairbuzz.protocol.host;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One position of a feed partition. A ruling or judgement event carries the question's outcome after it.
+ *
+ * @param type {@code ruling}, {@code judgement}, {@code room_closed}, {@code room_deleted} or {@code erased}; ignore any other
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record FeedEvent(
+        long position,
+        String type,
+        String roomId,
+        @Nullable Integer question,
+        @Nullable String digest,
+        @Nullable String closeReason,
+        @Nullable Boolean voided,
+        @Nullable String winner,
+        @Nullable List<String> winnerFlags,
+        @Nullable Boolean winnerVerified,
+        @Nullable String previousWinner,
+        @Nullable Judgement judgement) {}

@@ -1,0 +1,4 @@
+package io.fairbuzz.protocol.host;
+
+/** The body of a void, a disqualification or a ban. */
+public record ReasonRequest(String reason) {}

@@ -1,0 +1,34 @@
+package io.fairbuzz.protocol.host;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/rooms}.
+ *
+ * @param retentionS how long the room is kept after its last activity; null selects the node's default
+ * @param idempotencyKey requests with equal keys create one room
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record RoomRequest(
+        int minAllowanceMs,
+        int maxLinkDelayMs,
+        @Nullable String name,
+        @Nullable Integer retentionS,
+        @Nullable String idempotencyKey) {
+    public static RoomRequest of(RoomSettings settings) {
+        return new RoomRequest(settings.minAllowanceMs(), settings.maxLinkDelayMs(), null, null, null);
+    }
+
+    public RoomRequest withName(String roomName) {
+        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, roomName, retentionS, idempotencyKey);
+    }
+
+    public RoomRequest withRetentionS(int seconds) {
+        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, name, seconds, idempotencyKey);
+    }
+
+    public RoomRequest withIdempotencyKey(String key) {
+        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, name, retentionS, key);
+    }
+}
