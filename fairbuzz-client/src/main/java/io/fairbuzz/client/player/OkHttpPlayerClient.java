@@ -8,6 +8,7 @@ import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.fairbuzz.protocol.player.ServerMessageCodec;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +43,17 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
 
     @Override
     public Connector getConnector() {
-        return OkHttpConnection::new;
+        return new Connector() {
+            @Override
+            public Connection openConnection(String endpoint, Connection.Listener listener) {
+                return new OkHttpConnection(endpoint, listener);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> probeEndpoint(String endpoint) {
+                return HandshakeProbe.probeEndpoint(this, endpoint);
+            }
+        };
     }
 
     @Override

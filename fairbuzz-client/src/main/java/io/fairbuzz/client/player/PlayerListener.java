@@ -24,8 +24,22 @@ public interface PlayerListener {
     /** Called once for each question. */
     default void onRuling(ServerMessage.Ruling ruling) {}
 
+    /** The host voided a ruled question or disqualified a player from it. Stale and repeated frames are dropped. */
+    default void onOutcome(ServerMessage.JudgedOutcome outcome) {}
+
+    /** The prompt and choice of a question that this session has not seen, before its replayed prompt or ruling. */
+    default void onRecap(ServerMessage.Recap recap) {}
+
     default void onFrameError(ServerMessage.FrameError error) {}
 
     /** The server ended the session with close code 4001 or 4003. It does not reconnect. */
     default void onSessionEnd(int closeCode) {}
+
+    /**
+     * Adds the close frame's reason. With 4001 it is {@code banned}, {@code removed}, {@code room_closed},
+     * {@code token_expired}, or other text for an invalid token.
+     */
+    default void onSessionEnd(int closeCode, String reason) {
+        onSessionEnd(closeCode);
+    }
 }

@@ -4,7 +4,9 @@ import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +21,15 @@ public final class PlayerSession {
     /** The server owes each copy a frame, so copies at a fixed rate would add to the overload that delays the reply. */
     private static final long MAX_RESEND_INTERVAL_MICROS = 6_000_000;
 
-    private final SessionConnections connections;
+    private final ConnectionPool connections;
     private final Scheduler scheduler;
     private final PlayerListener listener;
 
     /** The latest question, preceded by those whose answer has no reply yet. */
     private final List<Question> questions = new ArrayList<>(2);
+
+    /** The highest count that the listener has received, for each judged question. */
+    private final Map<Integer, Integer> judgementCounts = new HashMap<>();
 
     private int lastPromptedQuestion;
     private int lastRuledQuestion;
@@ -55,7 +60,7 @@ public final class PlayerSession {
         this(join, endpoints, connector, scheduler, listener, () -> random.nextDouble());
     }
 
-    private PlayerSession(
+    PlayerSession(
             ClientMessage.Join join,
             List<String> endpoints,
             Connector connector,
@@ -64,11 +69,16 @@ public final class PlayerSession {
             DoubleSupplier random) {
         this.scheduler = scheduler;
         this.listener = listener;
-        this.connections = new SessionConnections(this, join, endpoints, connector, scheduler, random);
+        this.connections = new ConnectionPool(new PoolListener(), join, endpoints, connector, scheduler, random);
     }
 
     public void start() {
-        connections.openNextConnection();
+        connections.reconnect();
+    }
+
+    /** Takes effect at the session's next frame. The default is {@link StandbyMode#OFF}. */
+    public void setStandbyMode(StandbyMode mode) {
+        connections.setStandbyMode(mode);
     }
 
     /** Answers with the time since the prompt. Returns false under the conditions of the other overload. */
@@ -113,25 +123,22 @@ public final class PlayerSession {
 
     /** Drops every connection and joins the next endpoint at once, for example after a change of network. */
     public void reconnect() {
-        if (!connections.isStopped()) {
-            connections.closeOthers(null, Connection.ABNORMAL_CLOSURE);
-            connections.openNextConnection();
-        }
+        connections.reconnect();
     }
 
     /** Ends the session and gives up the seat. */
     public void leaveRoom() {
-        endSession(CloseCodes.NORMAL);
+        connections.close(CloseCodes.NORMAL);
     }
 
     /** Ends the session and keeps the seat for another session. */
     public void disconnect() {
-        endSession(CloseCodes.GOING_AWAY);
+        connections.close(CloseCodes.GOING_AWAY);
     }
 
     /** Ends the session without closing or sending anything, as a device does that loses power. */
     public void halt() {
-        connections.stop();
+        connections.halt();
     }
 
     /** Returns the endpoint of the newest connection that has joined, or null if there is none. */
@@ -139,30 +146,14 @@ public final class PlayerSession {
         return connections.getCurrentEndpoint();
     }
 
-    /** Returns whether the server needs nothing more from this session for any question so far. */
-    boolean isSettled() {
-        for (int index = 0; index < questions.size(); index++) {
-            Question state = questions.get(index);
-            if (state.isAwaitingReply() || (!state.replied && state.prompt.question() > lastRuledQuestion)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    void handleSessionEnd(int closeCode) {
-        disconnect();
-        listener.onSessionEnd(closeCode);
-    }
-
-    void handleMessage(SessionConnections.Entry connection, ServerMessage message) {
+    private void handleMessage(SessionConnection connection, ServerMessage message) {
         if (message instanceof ServerMessage.Prompt prompt) {
             handlePrompt(connection, prompt);
         } else if (message instanceof ServerMessage.Receipt receipt) {
             markReplied(receipt.question());
             listener.onReceipt(receipt);
         } else if (message instanceof ServerMessage.Ruling ruling) {
-            handleRuling(connection, ruling);
+            handleRuling(ruling);
         } else if (message instanceof ServerMessage.Cutoff cutoff) {
             handleCutoff(cutoff);
         } else if (message instanceof ServerMessage.Refusal refusal) {
@@ -172,6 +163,12 @@ public final class PlayerSession {
             // A closed question has no repeated prompt that would trigger the resend.
             questions.forEach(state -> resendIfUnsettled(state, connection));
             listener.onWelcome(this, welcome);
+        } else if (message instanceof ServerMessage.JudgedOutcome outcome) {
+            handleOutcome(outcome);
+        } else if (message instanceof ServerMessage.Recap recap) {
+            if (recap.question() > Math.max(lastPromptedQuestion, lastRuledQuestion)) {
+                listener.onRecap(recap);
+            }
         } else if (message instanceof ServerMessage.FrameError error) {
             // An error names no question, and an answer is the only frame with content from the caller.
             questions.forEach(state -> state.replied |= state.isAwaitingReply());
@@ -179,7 +176,7 @@ public final class PlayerSession {
         }
     }
 
-    private void handlePrompt(SessionConnections.Entry connection, ServerMessage.Prompt prompt) {
+    private void handlePrompt(SessionConnection connection, ServerMessage.Prompt prompt) {
         if (prompt.question() <= Math.max(lastPromptedQuestion, lastRuledQuestion)) {
             Question repeated = findQuestion(prompt.question());
             if (repeated != null) {
@@ -188,11 +185,10 @@ public final class PlayerSession {
             return;
         }
         lastPromptedQuestion = prompt.question();
-        connections.setPreferredConnection(null);
         questions.removeIf(state -> !state.isAwaitingReply());
         Question state = new Question(prompt, scheduler.getTimeMicros() - prompt.elapsedMicros());
         questions.add(state);
-        connection.sendMessage(new ClientMessage.Displayed(prompt.question()));
+        connections.broadcastMessage(new ClientMessage.Displayed(prompt.question()));
         listener.onPrompt(this, prompt);
         schedulePass(state);
     }
@@ -206,16 +202,19 @@ public final class PlayerSession {
         }
     }
 
-    private void handleRuling(SessionConnections.Entry connection, ServerMessage.Ruling ruling) {
+    private void handleRuling(ServerMessage.Ruling ruling) {
         if (ruling.question() <= lastRuledQuestion) {
             return;
         }
         lastRuledQuestion = ruling.question();
-        // Hedged connections are surplus between questions. The one that delivered the ruling first is kept.
-        if (lastRuledQuestion >= lastPromptedQuestion) {
-            connections.setPreferredConnection(connection);
-        }
         listener.onRuling(ruling);
+    }
+
+    private void handleOutcome(ServerMessage.JudgedOutcome outcome) {
+        if (outcome.judgementCount() > judgementCounts.getOrDefault(outcome.question(), 0)) {
+            judgementCounts.put(outcome.question(), outcome.judgementCount());
+            listener.onOutcome(outcome);
+        }
     }
 
     /** The cutoff is inclusive, so the pass is due 1 microsecond after it. */
@@ -232,7 +231,7 @@ public final class PlayerSession {
         }
     }
 
-    private void resendIfUnsettled(Question state, SessionConnections.Entry connection) {
+    private void resendIfUnsettled(Question state, SessionConnection connection) {
         boolean isOpenPass =
                 state.submission instanceof ClientMessage.Pass && state.prompt.question() > lastRuledQuestion;
         if (state.submission != null && (isOpenPass || state.isAwaitingReply())) {
@@ -261,10 +260,21 @@ public final class PlayerSession {
         return null;
     }
 
-    private void endSession(int closeCode) {
-        if (!connections.isStopped()) {
-            connections.closeOthers(null, closeCode);
-            connections.stop();
+    private final class PoolListener implements ConnectionPool.Listener {
+        @Override
+        public boolean isSettled() {
+            return lastPromptedQuestion <= lastRuledQuestion
+                    && questions.stream().noneMatch(Question::isAwaitingReply);
+        }
+
+        @Override
+        public void onMessage(SessionConnection connection, ServerMessage message) {
+            handleMessage(connection, message);
+        }
+
+        @Override
+        public void onSessionEnd(int closeCode, String reason) {
+            listener.onSessionEnd(closeCode, reason);
         }
     }
 

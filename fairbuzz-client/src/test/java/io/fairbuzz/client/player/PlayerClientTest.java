@@ -48,7 +48,9 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
     void reconnectsAnswersAndLeaves(Transport transport) throws Exception {
         startServerAndClient(transport, "127.0.0.1");
         server.enqueue(new MockResponse().setResponseCode(502));
+        enqueueClose(CloseCodes.INVALID_TOKEN); // For the probe, which sends no join and so is not closed.
         enqueueClose(CloseCodes.TRY_NEXT_ENDPOINT);
+        enqueueClose(CloseCodes.INVALID_TOKEN); // For the probe after the refused join.
         server.enqueue(new MockResponse().withWebSocketUpgrade(new WebSocketListener() {
             @Override
             public void onMessage(WebSocket socket, String text) {
@@ -149,6 +151,11 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
             @Override
             public void onMessage(WebSocket socket, String text) {
                 socket.close(closeCode, null);
+            }
+
+            @Override
+            public void onClosing(WebSocket socket, int clientCloseCode, String reason) {
+                socket.close(clientCloseCode, null);
             }
         }));
     }

@@ -1,0 +1,138 @@
+package io.fairbuzz.client.player;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.PlayerProtocol;
+import io.fairbuzz.protocol.player.ServerMessage;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of a session. It answers pings and tracks when the server's next frame is overdue. */
+final class SessionConnection implements Connection.Listener {
+    private static final long OVERDUE_MARGIN_MICROS = PlayerProtocol.OVERDUE_MILLIS * 1000L;
+    private static final long ANSWER_FRAME_MICROS = PlayerProtocol.ANSWER_FRAME_INTERVAL_MILLIS * 1000L;
+    private static final long INITIAL_FRAME_GAP_MICROS = 1_000_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    interface Owner {
+        void onOpen(SessionConnection connection, long handshakeMicros);
+
+        /** Precedes {@link #onMessage} for the first welcome. {@code joinMicros} counts from the dial. */
+        void onJoin(long joinMicros);
+
+        void onMessage(SessionConnection connection, ServerMessage message, long nowMicros);
+
+        void onClose(SessionConnection connection, int closeCode, String reason);
+    }
+
+    private final Owner owner;
+    private final Scheduler scheduler;
+    private final long dialMicros;
+
+    /** Null once events are ignored. */
+    private @Nullable Connection transport;
+
+    private long frameGapMicros = INITIAL_FRAME_GAP_MICROS;
+    private long firstPingMicros = NEVER;
+
+    /** The dialed URL, which may be a load balancer's, until the welcome names the serving node's own. */
+    String endpoint;
+
+    boolean isOpen;
+    boolean isWelcomed;
+
+    /** Whether the server has asked the session to join another node. */
+    boolean isMoving;
+
+    long lastFrameMicros = Long.MIN_VALUE;
+    long overdueMicros;
+
+    SessionConnection(Owner owner, Scheduler scheduler, String endpoint, long dialMicros, long joinTimeoutMicros) {
+        this.owner = owner;
+        this.scheduler = scheduler;
+        this.endpoint = endpoint;
+        this.dialMicros = dialMicros;
+        this.overdueMicros = dialMicros + joinTimeoutMicros;
+    }
+
+    void openTransport(Connector connector) {
+        transport = connector.openConnection(endpoint, this);
+    }
+
+    boolean isHealthy(long nowMicros) {
+        return !isMoving && nowMicros < overdueMicros;
+    }
+
+    /** Counts the latest frame as a ping, and returns the time since the first one after {@link #clearPings}. */
+    long recordPing() {
+        firstPingMicros = Math.min(firstPingMicros, lastFrameMicros);
+        return lastFrameMicros - firstPingMicros;
+    }
+
+    void clearPings() {
+        firstPingMicros = NEVER;
+    }
+
+    void sendMessage(ClientMessage message) {
+        if (transport != null) {
+            transport.sendMessage(message);
+        }
+        if (message instanceof ClientMessage.Answer) {
+            overdueMicros =
+                    Math.min(overdueMicros, scheduler.getTimeMicros() + ANSWER_FRAME_MICROS + OVERDUE_MARGIN_MICROS);
+        }
+    }
+
+    void close(int closeCode) {
+        if (transport != null) {
+            transport.close(closeCode);
+        }
+        detachTransport();
+    }
+
+    /** Ignores every later event, and leaves the transport open. */
+    void detachTransport() {
+        transport = null;
+    }
+
+    @Override
+    public void onOpen() {
+        if (transport != null) {
+            isOpen = true;
+            owner.onOpen(this, scheduler.getTimeMicros() - dialMicros);
+        }
+    }
+
+    @Override
+    public void onMessage(ServerMessage message) {
+        if (transport == null) {
+            return;
+        }
+        long nowMicros = scheduler.getTimeMicros();
+        if (message instanceof ServerMessage.Ping ping) {
+            transport.sendMessage(new ClientMessage.Pong(ping.id()));
+            frameGapMicros = ping.nextMillis() * 1000L;
+        } else if (message instanceof ServerMessage.Move) {
+            isMoving = true;
+        } else if (message instanceof ServerMessage.Welcome welcome && !isWelcomed) {
+            isWelcomed = true;
+            endpoint = welcome.endpoint() == null ? endpoint : welcome.endpoint();
+            owner.onJoin(nowMicros - dialMicros);
+        }
+        if (isWelcomed) {
+            lastFrameMicros = nowMicros;
+            overdueMicros = nowMicros + frameGapMicros + OVERDUE_MARGIN_MICROS;
+        }
+        owner.onMessage(this, message, nowMicros);
+    }
+
+    @Override
+    public void onClose(int closeCode) {
+        onClose(closeCode, "");
+    }
+
+    public void onClose(int closeCode, String reason) {
+        if (transport != null) {
+            detachTransport();
+            owner.onClose(this, closeCode, reason);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.fairbuzz.client.player;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A simulated clock and transport. It records a session's outputs in the notation of the scenario files. */
+final class FakeEnvironment implements Scheduler, Connector {
+    record Probe(String endpoint, CompletableFuture<Boolean> result) {}
+
+    final List<FakeConnection> connections = new ArrayList<>();
+    final List<Probe> probes = new ArrayList<>();
+    final List<String> outputs = new ArrayList<>();
+    long localLagMicros;
+    private final TimerQueue timers = new TimerQueue();
+    private long nowMicros;
+
+    @Override
+    public long getTimeMicros() {
+        return nowMicros;
+    }
+
+    @Override
+    public boolean postponeHedge(long overdueMicros) {
+        return overdueMicros < localLagMicros;
+    }
+
+    @Override
+    public void scheduleAt(long dueMicros, Runnable task) {
+        timers.addTimer(dueMicros, task);
+    }
+
+    @Override
+    public Connection openConnection(String endpoint, Connection.Listener listener) {
+        connections.add(new FakeConnection(listener));
+        recordOutput("dial c" + connections.size() + " " + endpoint);
+        return getLastConnection();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> probeEndpoint(String endpoint) {
+        Probe probe = new Probe(endpoint, new CompletableFuture<>());
+        probes.add(probe);
+        recordOutput("probe " + endpoint);
+        return probe.result();
+    }
+
+    FakeConnection getLastConnection() {
+        return connections.get(connections.size() - 1);
+    }
+
+    void advanceMillis(long millis) {
+        long endMicros = nowMicros + millis * 1000;
+        for (TimerQueue.Timer timer = timers.pollDueTimer(endMicros);
+                timer != null;
+                timer = timers.pollDueTimer(endMicros)) {
+            nowMicros = Math.max(nowMicros, timer.dueMicros());
+            timer.task().run();
+        }
+        nowMicros = endMicros;
+    }
+
+    private void recordOutput(String output) {
+        outputs.add(nowMicros / 1000 + " < " + output);
+    }
+
+    final class FakeConnection implements Connection {
+        final Listener listener;
+        final List<ClientMessage> sentMessages = new ArrayList<>();
+        private boolean isOpen;
+
+        private FakeConnection(Listener listener) {
+            this.listener = listener;
+        }
+
+        void completeHandshake() {
+            if (!isOpen) {
+                isOpen = true;
+                listener.onOpen();
+            }
+        }
+
+        FakeConnection completeJoin() {
+            completeHandshake();
+            listener.onMessage(new ServerMessage.Welcome("room", "player", List.of()));
+            listener.onMessage(new ServerMessage.Ping(7, 2000));
+            return this;
+        }
+
+        void receivePrompt(int question, String stamp, long elapsedMicros) {
+            listener.onMessage(new ServerMessage.Prompt(question, stamp, "1", 600, elapsedMicros, true));
+        }
+
+        void receiveRuling(int question) {
+            ServerMessage.Outcome outcome = new ServerMessage.Outcome("no_answer", null, null, null);
+            listener.onMessage(new ServerMessage.Ruling(question, "digest", null, 0, List.of(), outcome));
+        }
+
+        List<ClientMessage> listSubmissions() {
+            return sentMessages.stream()
+                    .filter(message -> message instanceof ClientMessage.Answer || message instanceof ClientMessage.Pass)
+                    .toList();
+        }
+
+        @Override
+        public void sendMessage(ClientMessage message) {
+            sentMessages.add(message);
+        }
+
+        @Override
+        public void close(int closeCode) {
+            recordOutput("close c" + (connections.indexOf(this) + 1)
+                    + (closeCode == CloseCodes.NORMAL ? " leave" : " keep"));
+        }
+    }
+}
