@@ -7,16 +7,12 @@ import io.netty.handler.codec.http.HttpMethod;
  *
  * @param target the encoded path and query
  * @param waitMs how long the server may hold the request as a long poll
+ * @param isHedged whether another attempt may overlap a slow one. Opening a question is urgent and idempotent
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared as a record.
-record HostCall(HttpMethod method, String target, byte[] body, int waitMs) {
+record HostCall(HttpMethod method, String target, byte[] body, int waitMs, boolean isHedged) {
     /** Writes share pipelined connections. A read can be slow or large, so it has a connection to itself. */
     boolean isPipelined() {
         return !method.equals(HttpMethod.GET);
-    }
-
-    /** Opening a question is urgent and idempotent, so a second attempt may overlap a slow first one. */
-    boolean isHedged() {
-        return method.equals(HttpMethod.PUT);
     }
 }

@@ -3,15 +3,27 @@ package io.fairbuzz.client.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fairbuzz.protocol.host.AnswerPage;
 import io.fairbuzz.protocol.host.AnswerReport;
+import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.CreatedRoom;
+import io.fairbuzz.protocol.host.FeedEventPage;
 import io.fairbuzz.protocol.host.FeedPage;
 import io.fairbuzz.protocol.host.FeedPartitions;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.HostLimits;
+import io.fairbuzz.protocol.host.Judgement;
+import io.fairbuzz.protocol.host.OpenedQuestion;
+import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.PlayerGrant;
+import io.fairbuzz.protocol.host.PlayerPage;
 import io.fairbuzz.protocol.host.QuestionBody;
+import io.fairbuzz.protocol.host.QuestionPage;
+import io.fairbuzz.protocol.host.QuestionState;
 import io.fairbuzz.protocol.host.RankingEntry;
+import io.fairbuzz.protocol.host.ReasonRequest;
+import io.fairbuzz.protocol.host.RoomPage;
+import io.fairbuzz.protocol.host.RoomRequest;
 import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.host.RoomState;
 import io.fairbuzz.protocol.host.Ruling;
@@ -35,35 +47,78 @@ public final class HostClient implements AutoCloseable {
     private static final byte[] EMPTY_BODY = new byte[0];
 
     private final RetryingTransport transport;
+    private final BulkOpener bulkOpener;
 
     public HostClient(HostClientOptions options) {
         transport = new RetryingTransport(options);
+        bulkOpener = new BulkOpener(transport, options.retryTimeout());
     }
 
     /** Returns the new room's ID. A retry after a lost response leaves an unused room behind. */
     public CompletableFuture<String> createRoom(RoomSettings settings) {
-        return sendWrite(HttpMethod.POST, "/v1/rooms", settings)
+        return createRoom(RoomRequest.of(settings));
+    }
+
+    /** Returns the room's ID. Requests and retries with one {@code idempotencyKey} create one room. */
+    public CompletableFuture<String> createRoom(RoomRequest request) {
+        return sendWrite(HttpMethod.POST, "/v1/rooms", request)
                 .thenApply(response -> response.decodeBody(CreatedRoom.class).roomId());
     }
 
     public CompletableFuture<RoomState> getRoom(String roomId) {
-        return sendRead(getRoomPath(roomId), 0).thenApply(response -> response.decodeBody(RoomState.class));
+        return readDocument(getRoomPath(roomId), RoomState.class);
+    }
+
+    /** In every list, {@code after} is null or the previous page's {@code next}, and only a null {@code next} ends it. */
+    public CompletableFuture<RoomPage> listRooms(@Nullable String after, int limit) {
+        return readPage("/v1/rooms", after, limit, RoomPage.class);
+    }
+
+    /** Ends play and judging in the room permanently, so its outcomes are final. */
+    public CompletableFuture<Void> closeRoom(String roomId) {
+        return sendCommand(HttpMethod.POST, getRoomPath(roomId) + "/close", null);
+    }
+
+    public CompletableFuture<Void> deleteRoom(String roomId) {
+        return sendCommand(HttpMethod.DELETE, getRoomPath(roomId), null);
     }
 
     /** Returns grants with the default lifetime, in the order of {@code playerIds}, which may have any size. */
     public CompletableFuture<List<PlayerGrant>> createTokens(String roomId, List<String> playerIds) {
+        return createTokens(roomId, new TokenRequest(playerIds, HostLimits.DEFAULT_TOKEN_LIFETIME_S));
+    }
+
+    /** Like {@link #createTokens(String, List)}, with a lifetime and a role. */
+    public CompletableFuture<List<PlayerGrant>> createTokens(String roomId, TokenRequest request) {
+        List<String> playerIds = List.copyOf(request.playerIds());
         CompletableFuture<List<PlayerGrant>> result = CompletableFuture.completedFuture(new ArrayList<>());
         for (int start = 0; start < playerIds.size(); start += HostLimits.MAX_TOKEN_COUNT) {
             int end = Math.min(playerIds.size(), start + HostLimits.MAX_TOKEN_COUNT);
-            TokenRequest request =
-                    new TokenRequest(List.copyOf(playerIds.subList(start, end)), HostLimits.DEFAULT_TOKEN_LIFETIME_S);
-            result = result.thenCompose(grants -> sendWrite(HttpMethod.POST, getRoomPath(roomId) + "/tokens", request)
+            TokenRequest batch = new TokenRequest(playerIds.subList(start, end), request.lifetimeS(), request.role());
+            result = result.thenCompose(grants -> sendWrite(HttpMethod.POST, getRoomPath(roomId) + "/tokens", batch)
                     .thenApply(response -> {
                         grants.addAll(response.decodeBody(TokenResponse.class).tokens());
                         return grants;
                     }));
         }
         return result;
+    }
+
+    public CompletableFuture<PlayerPage> listPlayers(String roomId, @Nullable String after, int limit) {
+        return readPage(getRoomPath(roomId) + "/players", after, limit, PlayerPage.class);
+    }
+
+    /** Ends the player's connections and frees the seat. A valid token can join again. */
+    public CompletableFuture<Void> removePlayer(String roomId, String playerId) {
+        return sendCommand(HttpMethod.DELETE, getRoomPath(roomId) + "/players/" + encodeComponent(playerId), null);
+    }
+
+    public CompletableFuture<Void> banPlayer(String roomId, String playerId, String reason) {
+        return sendCommand(HttpMethod.PUT, getBanPath(roomId, playerId), new ReasonRequest(reason));
+    }
+
+    public CompletableFuture<Void> unbanPlayer(String roomId, String playerId) {
+        return sendCommand(HttpMethod.DELETE, getBanPath(roomId, playerId), null);
     }
 
     /** Completes once the question is durable: with true for 201, with false if an earlier attempt opened it. */
@@ -73,8 +128,24 @@ public final class HostClient implements AutoCloseable {
 
     /** Like {@link #openQuestion(String, int, QuestionBody)}, for a body that is already JSON. */
     public CompletableFuture<Boolean> openQuestion(String roomId, int question, JsonNode body) {
-        return sendWrite(HttpMethod.PUT, getQuestionPath(roomId, question), body)
+        return sendWithRetry("PUT", getQuestionPath(roomId, question), HostJson.encode(body))
                 .thenApply(response -> response.requireSuccess().status() == 201);
+    }
+
+    /**
+     * Opens {@code body} in any number of distinct {@code rooms}, and returns each one's result, in order. A room's
+     * 429 or 503 is retried until the retry timeout; check every {@link BulkOpenResult#status()}.
+     */
+    public CompletableFuture<List<BulkOpenResult>> openQuestions(List<OpenedQuestion> rooms, QuestionBody body) {
+        return bulkOpener.openQuestions(List.copyOf(rooms), body);
+    }
+
+    public CompletableFuture<QuestionState> getQuestion(String roomId, int question) {
+        return readDocument(getQuestionPath(roomId, question), QuestionState.class);
+    }
+
+    public CompletableFuture<QuestionPage> listQuestions(String roomId, @Nullable String after, int limit) {
+        return readPage(getRoomPath(roomId) + "/questions", after, limit, QuestionPage.class);
     }
 
     /** Returns the whole ruling, or an empty value while the question is collecting answers. */
@@ -90,20 +161,42 @@ public final class HostClient implements AutoCloseable {
     }
 
     public CompletableFuture<AnswerReport> getAnswer(String roomId, int question, String playerId) {
-        return sendRead(getQuestionPath(roomId, question) + "/answers/" + encodeComponent(playerId), 0)
-                .thenApply(response -> response.decodeBody(AnswerReport.class));
+        return readDocument(
+                getQuestionPath(roomId, question) + "/answers/" + encodeComponent(playerId), AnswerReport.class);
+    }
+
+    public CompletableFuture<AnswerPage> listAnswers(String roomId, int question, @Nullable String after, int limit) {
+        return readPage(getQuestionPath(roomId, question) + "/answers", after, limit, AnswerPage.class);
+    }
+
+    /** Voids an open or a ruled question. A repeated call returns the first judgement. */
+    public CompletableFuture<Judgement> voidQuestion(String roomId, int question, String reason) {
+        return sendJudgement(getQuestionPath(roomId, question) + "/void", reason);
+    }
+
+    public CompletableFuture<Judgement> disqualifyPlayer(String roomId, int question, String playerId, String reason) {
+        return sendJudgement(
+                getQuestionPath(roomId, question) + "/disqualifications/" + encodeComponent(playerId), reason);
+    }
+
+    /** Returns a ruled question's current winner, with its judgements applied. */
+    public CompletableFuture<Outcome> getOutcome(String roomId, int question) {
+        return readDocument(getQuestionPath(roomId, question) + "/outcome", Outcome.class);
     }
 
     public CompletableFuture<List<String>> listFeedPartitions() {
-        return sendRead("/v1/feeds", 0)
-                .thenApply(response -> response.decodeBody(FeedPartitions.class).partitions());
+        return readDocument("/v1/feeds", FeedPartitions.class).thenApply(FeedPartitions::partitions);
     }
 
     /** Reads the rulings after {@code cursor} (null: from the start), waiting up to {@code waitMs} for the first. */
     public CompletableFuture<FeedPage> readFeed(String partition, @Nullable String cursor, int waitMs, int limit) {
-        String target = "/v1/feeds/" + encodeComponent(partition) + "?wait_ms=" + waitMs + "&limit=" + limit
-                + (cursor == null ? "" : "&after=" + encodeComponent(cursor));
-        return sendRead(target, waitMs).thenApply(response -> response.decodeBody(FeedPage.class));
+        return pollFeed(encodeComponent(partition), cursor, waitMs, limit, FeedPage.class);
+    }
+
+    /** Like {@link #readFeed}, and with the same cursors, for all events: rulings, judgements and the end of rooms. */
+    public CompletableFuture<FeedEventPage> readFeedEvents(
+            String partition, @Nullable String cursor, int waitMs, int limit) {
+        return pollFeed(encodeComponent(partition) + "/events", cursor, waitMs, limit, FeedEventPage.class);
     }
 
     /**
@@ -157,16 +250,49 @@ public final class HostClient implements AutoCloseable {
                 .thenCompose(response -> collectPages(response.decodeBody(Ruling.class), entries));
     }
 
-    private CompletableFuture<HostResponse> sendRead(String target, int waitMs) {
-        return transport.sendWithRetry(new HostCall(HttpMethod.GET, target, EMPTY_BODY, waitMs));
+    private <T> CompletableFuture<T> pollFeed(
+            String path, @Nullable String cursor, int waitMs, int limit, Class<T> type) {
+        return sendRead("/v1/feeds/" + path + "?wait_ms=" + waitMs + "&" + formatPageQuery(cursor, limit), waitMs)
+                .thenApply(response -> response.decodeBody(type));
     }
 
-    private CompletableFuture<HostResponse> sendWrite(HttpMethod method, String target, Object body) {
-        return transport.sendWithRetry(new HostCall(method, target, HostJson.encode(body), 0));
+    private <T> CompletableFuture<T> readPage(String path, @Nullable String after, int limit, Class<T> type) {
+        return readDocument(path + "?" + formatPageQuery(after, limit), type);
+    }
+
+    private <T> CompletableFuture<T> readDocument(String target, Class<T> type) {
+        return sendRead(target, 0).thenApply(response -> response.decodeBody(type));
+    }
+
+    private CompletableFuture<HostResponse> sendRead(String target, int waitMs) {
+        return transport.sendWithRetry(new HostCall(HttpMethod.GET, target, EMPTY_BODY, waitMs, false));
+    }
+
+    private CompletableFuture<Judgement> sendJudgement(String target, String reason) {
+        return sendWrite(HttpMethod.PUT, target, new ReasonRequest(reason))
+                .thenApply(response -> response.decodeBody(Judgement.class));
+    }
+
+    private CompletableFuture<Void> sendCommand(HttpMethod method, String target, @Nullable Object body) {
+        return sendWrite(method, target, body).thenAccept(HostResponse::requireSuccess);
+    }
+
+    private CompletableFuture<HostResponse> sendWrite(HttpMethod method, String target, @Nullable Object body) {
+        return transport.sendWithRetry(
+                new HostCall(method, target, body == null ? EMPTY_BODY : HostJson.encode(body), 0, false));
     }
 
     private static HostCall createCall(String method, String target, byte @Nullable [] body) {
-        return new HostCall(HttpMethod.valueOf(method), target, body == null ? EMPTY_BODY : body, 0);
+        return new HostCall(
+                HttpMethod.valueOf(method), target, body == null ? EMPTY_BODY : body, 0, method.equals("PUT"));
+    }
+
+    private static String formatPageQuery(@Nullable String after, int limit) {
+        return "limit=" + limit + (after == null ? "" : "&after=" + encodeComponent(after));
+    }
+
+    private static String getBanPath(String roomId, String playerId) {
+        return getRoomPath(roomId) + "/bans/" + encodeComponent(playerId);
     }
 
     private static String getRoomPath(String roomId) {

@@ -7,6 +7,10 @@ import io.fairbuzz.protocol.host.HostJson;
 public record HostResponse(int status, byte[] body) {
     /** 502 and 504 come from a proxy in front of a node that is down. */
     public boolean isRetryable() {
+        return isRetryable(status);
+    }
+
+    static boolean isRetryable(int status) {
         return status == 429 || status == 502 || status == 503 || status == 504;
     }
 

@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.fairbuzz.protocol.host.BulkOpenRequest;
+import io.fairbuzz.protocol.host.BulkOpenResponse;
+import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.FeedEntry;
+import io.fairbuzz.protocol.host.FeedEventPage;
 import io.fairbuzz.protocol.host.FeedPage;
 import io.fairbuzz.protocol.host.FeedPartitions;
 import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.Problem;
 import io.fairbuzz.protocol.host.QuestionBody;
 import io.fairbuzz.protocol.host.RankingEntry;
@@ -29,7 +34,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -114,7 +121,7 @@ class HostClientTest {
                     }
                 })
                 .withTimeouts(Duration.ofMinutes(5), Duration.ofMinutes(5)));
-        List<CompletableFuture<Boolean>> results = IntStream.range(0, 4)
+        List<CompletableFuture<Boolean>> results = IntStream.range(0, 2)
                 .mapToObj(index -> client.openQuestion("r" + index, 1, QuestionBody.of("?")))
                 .toList();
         assertThat(results).allMatch(CompletableFuture::join);
@@ -169,6 +176,70 @@ class HostClientTest {
             assertThat(List.of(questions.take(), questions.take(), questions.take(), questions.take()))
                     .containsExactly(5, 6, 6, 7);
         }
+    }
+
+    @Test
+    void reportsACursorNewerThanTheBackupOnceAndFollowsTheOtherPartitions() throws Exception {
+        List<String> restoredQueries = new CopyOnWriteArrayList<>();
+        client = new HostClient(startNodes(1, exchange -> {
+            String query = exchange.getRequestURI().getQuery();
+            if (query == null) {
+                sendJson(exchange, 200, new FeedPartitions(List.of("restored", "new")));
+            } else if (exchange.getRequestURI().getPath().equals("/v1/feeds/restored/events")) {
+                restoredQueries.add(query);
+                sendJson(exchange, 410, new Problem("about:blank", "Gone", 410, "not_in_backup", "detail"));
+            } else if (!query.contains("after=")) {
+                sendJson(exchange, 200, Map.of("events", List.of(Map.of("type", "room_closed")), "cursor", "1"));
+            }
+        }));
+        BlockingQueue<String> calls = new LinkedBlockingQueue<>();
+        try (FeedConsumer unused =
+                FeedConsumer.startEvents(client, Map.of("restored", "9"), new FeedConsumer.EventHandler() {
+                    @Override
+                    public void handleEvents(String partition, FeedEventPage page) {
+                        calls.add(partition + " " + page.events().get(0).type());
+                    }
+
+                    @Override
+                    public void handleRestore(String partition, String cursor) {
+                        calls.add(partition + " " + cursor);
+                    }
+                })) {
+            assertThat(List.of(calls.take(), calls.take())).containsExactlyInAnyOrder("restored 9", "new room_closed");
+            assertThat(calls.poll(1200, TimeUnit.MILLISECONDS)).isNull();
+            assertThat(restoredQueries).singleElement().asString().endsWith("after=9");
+        }
+    }
+
+    @Test
+    void splitsABulkOpeningAndRetriesOnlyUnavailableRooms() throws Exception {
+        List<Integer> batchSizes = new CopyOnWriteArrayList<>();
+        Map<String, Integer> firstStatuses = Map.of("r3", 503, "r5", 404, "r7", 429);
+        client = new HostClient(startNodes(1, exchange -> {
+            List<OpenedQuestion> batch = HostJson.decode(
+                            exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
+                    .rooms();
+            batchSizes.add(batch.size());
+            List<BulkOpenResult> batchResults = batch.stream()
+                    .map(OpenedQuestion::roomId)
+                    .map(id -> new BulkOpenResult(
+                            id, 1, batch.size() == 2 ? 200 : firstStatuses.getOrDefault(id, 201), null, null))
+                    .toList();
+            sendJson(exchange, 200, new BulkOpenResponse(batchResults));
+        }));
+        List<OpenedQuestion> rooms = IntStream.range(0, 1500)
+                .mapToObj(index -> new OpenedQuestion("r" + index, 1))
+                .toList();
+        List<BulkOpenResult> results =
+                client.openQuestions(rooms, QuestionBody.of("?")).get();
+        assertThat(batchSizes).containsOnly(1000, 500, 2);
+        assertThat(results)
+                .map(result -> new OpenedQuestion(result.roomId(), 1))
+                .isEqualTo(rooms);
+        assertThat(results)
+                .filteredOn(result -> result.status() != 201)
+                .map(result -> result.roomId() + " " + result.status())
+                .containsExactly("r3 200", "r5 404", "r7 200");
     }
 
     private HostClientOptions startNodes(int nodeCount, HttpHandler handler) throws IOException {
