@@ -100,10 +100,11 @@
         <targetPath>web/pages</targetPath>
       </resource>
       <resource>
-        <directory>../web/sdk</directory>
-        <targetPath>web/sdk</targetPath>
+        <directory>../web</directory>
+        <targetPath>web</targetPath>
         <includes>
-          <include>*.js</include>
+          <include>sdk/*.js</include>
+          <include>host-client/*.js</include>
         </includes>
       </resource>
       <resource>

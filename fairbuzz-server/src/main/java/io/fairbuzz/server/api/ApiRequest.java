@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
 /** An authorized request with decoded parameters. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared as a record.
 record ApiRequest(
-        Route route, Map<String, String> pathParameters, Map<String, List<String>> queryParameters, byte[] body) {
+        Route route,
+        Map<String, String> pathParameters,
+        Map<String, List<String>> queryParameters,
+        ContentNegotiation negotiation,
+        byte[] body) {
     private static final Pattern NON_NEGATIVE_INTEGER = Pattern.compile("[0-9]{1,18}");
     private static final Pattern SHARD_ID = Pattern.compile("0|[1-9][0-9]{0,8}");
 
     ApiRequest withBody(byte[] newBody) {
-        return new ApiRequest(route, pathParameters, queryParameters, newBody);
+        return new ApiRequest(route, pathParameters, queryParameters, negotiation, newBody);
     }
 
     String getPathParameter(String name) {

@@ -2,43 +2,26 @@ package io.fairbuzz.server.api;
 
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.pages.QrCodes;
+import io.fairbuzz.server.pages.StaticFile;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.regex.Matcher;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** The browser pages and the SDK, served from the jar, and the QR codes that the host page shows. */
 final class PageRoutes {
-    private static final Pattern FILE_NAME = Pattern.compile("[a-z0-9-]+\\.(html|js|css|svg|yaml)");
-    private static final Map<String, String> CONTENT_TYPES = Map.of(
-            "html",
-            "text/html; charset=utf-8",
-            "js",
-            "text/javascript; charset=utf-8",
-            "css",
-            "text/css; charset=utf-8",
-            "svg",
-            "image/svg+xml",
-            "yaml",
-            "application/yaml");
-    private static final String CONTENT_SECURITY_POLICY =
-            "default-src 'self'; connect-src 'self' ws: wss:; frame-ancestors 'none'; base-uri 'none'; form-action 'self'";
+    /** Its route also serves a browser's navigation to an unknown path, such as a damaged join link. */
+    static final String NOT_FOUND_PATH = "/not-found";
 
-    /** Holds only resources that exist, so the jar bounds its size. */
-    private final Map<String, byte[]> resourceCache = new ConcurrentHashMap<>();
+    private static final Pattern MODULE_NAME = Pattern.compile("[a-z0-9-]+\\.js");
 
     private final Executor workers;
 
@@ -48,21 +31,13 @@ final class PageRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                createPageRoute("/", "host.html"),
-                createPageRoute("/host", "host.html"),
-                createPageRoute("/play", "play.html"),
-                createPageRoute("/cluster", "cluster.html"),
-                new Route(
-                        HttpMethod.GET,
-                        "/pages/{file}",
-                        Access.PUBLIC,
-                        request -> serveFile("pages", request.getPathParameter("file"))),
-                new Route(
-                        HttpMethod.GET,
-                        "/sdk/{file}",
-                        Access.PUBLIC,
-                        request -> serveFile("sdk", request.getPathParameter("file"))),
-                new Route(HttpMethod.GET, "/openapi.yaml", Access.PUBLIC, _ -> serveFile("docs", "openapi.yaml")),
+                createFileRoute("/", HttpResponseStatus.OK, _ -> "pages/host.html"),
+                createFileRoute("/host", HttpResponseStatus.OK, _ -> "pages/host.html"),
+                createFileRoute("/play", HttpResponseStatus.OK, _ -> "pages/play.html"),
+                createFileRoute("/cluster", HttpResponseStatus.OK, _ -> "pages/cluster.html"),
+                createFileRoute(NOT_FOUND_PATH, HttpResponseStatus.NOT_FOUND, _ -> "pages/not-found.html"),
+                createFileRoute("/sdk/{file}", HttpResponseStatus.OK, PageRoutes::getSdkFilePath),
+                createFileRoute("/openapi.yaml", HttpResponseStatus.OK, _ -> "docs/openapi.yaml"),
                 new Route(
                         HttpMethod.POST,
                         "/v1/qr-codes",
@@ -70,42 +45,52 @@ final class PageRoutes {
                         request -> CompletableFuture.supplyAsync(() -> createQrCode(request), workers)));
     }
 
-    private Route createPageRoute(String path, String fileName) {
-        return new Route(HttpMethod.GET, path, Access.PUBLIC, _ -> serveFile("pages", fileName));
+    private Route createFileRoute(
+            String pathTemplate, HttpResponseStatus status, Function<ApiRequest, String> fileSelector) {
+        return new Route(
+                HttpMethod.GET,
+                pathTemplate,
+                Access.PUBLIC,
+                request -> CompletableFuture.supplyAsync(
+                        () -> createFileResponse(fileSelector.apply(request), status, request.negotiation()), workers));
     }
 
-    private CompletableFuture<FullHttpResponse> serveFile(String directory, String fileName) {
-        return CompletableFuture.supplyAsync(() -> createFileResponse(directory, fileName), workers);
+    private static String getSdkFilePath(ApiRequest request) {
+        String fileName = request.getPathParameter("file");
+        if (!MODULE_NAME.matcher(fileName).matches()) {
+            throw createMissingFileError("sdk/" + fileName);
+        }
+        return "sdk/" + fileName;
     }
 
-    private FullHttpResponse createFileResponse(String directory, String fileName) {
-        Matcher name = FILE_NAME.matcher(fileName);
-        byte[] content = name.matches()
-                ? resourceCache.computeIfAbsent("/web/" + directory + "/" + fileName, PageRoutes::readResource)
-                : null;
-        if (content == null) {
-            throw new ApiException(
-                    ErrorCode.ROUTE_NOT_FOUND,
-                    "/" + directory + " has no file " + ApiException.truncateValue(fileName));
+    private static FullHttpResponse createFileResponse(
+            String path, HttpResponseStatus status, ContentNegotiation negotiation) {
+        StaticFile file = StaticFile.findFile(path);
+        if (file == null) {
+            throw createMissingFileError(path);
         }
         FullHttpResponse response = Responses.createResponse(
-                HttpResponseStatus.OK, Objects.requireNonNull(CONTENT_TYPES.get(name.group(1))), content);
+                status, file.contentType(), negotiation.acceptsGzip() ? file.gzipContent() : file.content());
         response.headers()
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
-                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+                .set(HttpHeaderNames.ETAG, file.entityTag())
+                .set(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING)
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, file.contentSecurityPolicy())
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
                 .set("referrer-policy", "no-referrer");
-        if (directory.equals("sdk")) {
-            response.headers().set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+        if (status.equals(HttpResponseStatus.OK)
+                && negotiation.cachedEntityTags().contains(file.entityTag())) {
+            response.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
+            return response.replace(Unpooled.EMPTY_BUFFER).setStatus(HttpResponseStatus.NOT_MODIFIED);
+        }
+        if (negotiation.acceptsGzip()) {
+            response.headers().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
         }
         return response;
     }
 
-    private static byte @Nullable [] readResource(String path) {
-        try (InputStream input = PageRoutes.class.getResourceAsStream(path)) {
-            return input == null ? null : input.readAllBytes();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    private static ApiException createMissingFileError(String path) {
+        return new ApiException(ErrorCode.ROUTE_NOT_FOUND, "no file has the path /" + ApiException.truncateValue(path));
     }
 
     private static FullHttpResponse createQrCode(ApiRequest request) {

@@ -2,6 +2,7 @@ package io.fairbuzz.server.api;
 
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.auth.ClientSecurity;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -37,12 +38,16 @@ final class Router {
             }
             if (route.method().equals(method)) {
                 requireAccess(head, route.access());
-                return decodeParameters(route, parameters, target);
+                return decodeParameters(route, parameters, target, head);
             }
             allowedMethods.add(route.method().name());
         }
         if (target.rawPath().startsWith("/v1/")) {
             requireAccess(head, Access.READ);
+        } else if (method.equals(HttpMethod.GET)
+                && head.headers().get(HttpHeaderNames.ACCEPT, "").contains("text/html")) {
+            return resolveRequest(
+                    new DefaultHttpRequest(head.protocolVersion(), method, PageRoutes.NOT_FOUND_PATH, head.headers()));
         }
         if (allowedMethods.isEmpty()) {
             throw new ApiException(
@@ -53,13 +58,19 @@ final class Router {
                 .withHeader(HttpHeaderNames.ALLOW, allowed);
     }
 
-    private static ApiRequest decodeParameters(Route route, Map<String, String> parameters, QueryStringDecoder target) {
+    private static ApiRequest decodeParameters(
+            Route route, Map<String, String> parameters, QueryStringDecoder target, HttpRequest head) {
         try {
             if (!StandardCharsets.US_ASCII.newEncoder().canEncode(target.uri())) {
                 throw new IllegalArgumentException("non-ASCII byte");
             }
             parameters.replaceAll((_, encoded) -> new QueryStringDecoder(encoded).path());
-            return new ApiRequest(route, parameters, target.parameters(), new byte[0]);
+            return new ApiRequest(
+                    route,
+                    parameters,
+                    target.parameters(),
+                    ContentNegotiation.parseHeaders(head.headers()),
+                    new byte[0]);
         } catch (IllegalArgumentException e) {
             throw new ApiException(
                     ErrorCode.INVALID_REQUEST,

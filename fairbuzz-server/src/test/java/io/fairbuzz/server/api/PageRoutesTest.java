@@ -1,0 +1,67 @@
+package io.fairbuzz.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
+import java.io.IOException;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PageRoutesTest {
+    @ParameterizedTest
+    @CsvSource({"/play, 200", "/host, 200", "/cluster, 200", "/not-found, 404"})
+    void servesPageAsOneDocument(String path, int expectedStatus) {
+        FullHttpResponse response = getPage(path, "accept", "text/html");
+
+        assertThat(response.status().code()).isEqualTo(expectedStatus);
+        assertThat(response.content().toString(UTF_8))
+                .contains("<script type=\"module\">", "<style>")
+                .doesNotContainPattern("(src|href)=\"[^\"]+\\.(js|css|svg)\"");
+        assertThat(response.headers().get("content-security-policy"))
+                .contains("'sha256-")
+                .doesNotContain("unsafe");
+    }
+
+    @Test
+    void omitsBodyOnlyForCurrentEntityTag() {
+        FullHttpResponse first = getPage("/play", "if-none-match", "W/\"previous-release\"");
+        FullHttpResponse second =
+                getPage("/play", "if-none-match", first.headers().get("etag"));
+
+        assertThat(first.status().code()).isEqualTo(200);
+        assertThat(second.status().code()).isEqualTo(304);
+        assertThat(second.content().readableBytes()).isZero();
+    }
+
+    @Test
+    void compressesOnlyIfGzipIsAccepted() throws IOException {
+        FullHttpResponse plain = getPage("/play", "accept-encoding", "gzip;q=0.0, br");
+        FullHttpResponse compressed = getPage("/play", "accept-encoding", "br, gzip;q=0.5");
+
+        assertThat(plain.headers().get("content-encoding")).isNull();
+        assertThat(compressed.headers().get("content-encoding")).isEqualTo("gzip");
+        try (GZIPInputStream input = new GZIPInputStream(new ByteBufInputStream(compressed.content()))) {
+            assertThat(new String(input.readAllBytes(), UTF_8))
+                    .isEqualTo(plain.content().toString(UTF_8));
+        }
+    }
+
+    private static FullHttpResponse getPage(String path, String headerName, String headerValue) {
+        Route route = new PageRoutes(Runnable::run)
+                .getRoutes().stream()
+                        .filter(candidate -> candidate.segments().equals(Route.splitPath(path)))
+                        .findFirst()
+                        .orElseThrow();
+        ContentNegotiation negotiation =
+                ContentNegotiation.parseHeaders(new DefaultHttpHeaders().set(headerName, headerValue));
+        return route.handler()
+                .handleRequest(new ApiRequest(route, Map.of(), Map.of(), negotiation, new byte[0]))
+                .join();
+    }
+}
