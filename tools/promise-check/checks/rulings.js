@@ -19,7 +19,7 @@ export function computeDigest(ruling) {
     );
   const addString = (/** @type {string | null} */ text) =>
     text === null ? addInteger(-1, 32) : addInteger(Buffer.byteLength(text), 32).update(text);
-  addString('fairbuzz-ruling-1');
+  addString(ruling.close_reason ? 'fairbuzz-ruling-2' : 'fairbuzz-ruling-1');
   addString(ruling.room_id);
   addInteger(ruling.question, 32);
   addInteger(ruling.cutoff_us, 64);
@@ -32,6 +32,10 @@ export function computeDigest(ruling) {
     addInteger(Number(entry.correct ?? 2), 8);
     addInteger(entry.flags.length, 32);
     entry.flags.forEach(addString);
+  }
+  if (ruling.close_reason) {
+    addString(ruling.close_reason);
+    addInteger(Number(ruling.winner_verified), 8);
   }
   return hash.digest('hex');
 }

@@ -19,7 +19,9 @@ import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.ProbeEvidence;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.core.model.RoomSettings;
@@ -169,7 +171,8 @@ class StorageScaleIT {
                     random.nextLong(10),
                     false,
                     false,
-                    false);
+                    false,
+                    new ProbeEvidence(random.nextLong(15_000, 100_000), Durations.UNKNOWN));
             state.applyRecord(new LogRecord.BindAnswer(
                     roomId,
                     round,
@@ -182,8 +185,12 @@ class StorageScaleIT {
                 round,
                 question.getAnswerCount(),
                 question.getCutoffMicros(),
-                Ranking.compute(roomId, question).getShared().summary().digest(),
-                new CloseEvidence(CloseEvidence.Reason.ALL_RESPONDED, 1_100_000, 11_200_000, 0, false)));
+                Ranking.compute(roomId, question, CloseEvidence.Reason.ALL_RESPONDED, Ranking.FORMAT)
+                        .getShared()
+                        .summary()
+                        .digest(),
+                new CloseEvidence(CloseEvidence.Reason.ALL_RESPONDED, 1_100_000, 11_200_000, 0, false),
+                Ranking.FORMAT));
     }
 
     /** Returns the sorted times from start to ready of three restarts after SIGKILL. */

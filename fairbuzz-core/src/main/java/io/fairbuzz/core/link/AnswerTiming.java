@@ -5,6 +5,7 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.ProbeEvidence;
 
 /**
  * A gateway's measurements of one answer.
@@ -33,7 +34,8 @@ public record AnswerTiming(
                 Durations.toMillis(unexplainedMicros),
                 reconnected,
                 failover,
-                unexplainedDelay);
+                unexplainedDelay,
+                ProbeEvidence.NONE);
     }
 
     /** Subtracts time that was lost before a rejoin. */

@@ -2,36 +2,61 @@ package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.timing.DelayFlags;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The participants with a bound answer, by index of arrival, encoded in one array. Ranking a large room from scattered
- * objects is limited by cache misses; this array and the primitive sort keys stay in the cache (journal/large-rooms.md).
+ * objects is limited by cache misses; this array and the primitive columns stay in the cache (journal/large-rooms.md).
  */
 final class AnswerBuffer {
+    private static final int RADIX_BITS = 10;
+    private static final int KEY_BITS = 3 * RADIX_BITS;
     /** Stands for the reaction time of a refused answer. It exceeds every answer window. */
-    static final int REFUSED = Integer.MAX_VALUE;
+    static final int REFUSED = (1 << KEY_BITS) - 1;
 
-    /** For each answer, its part of the digest's input and then the participant. */
+    /** For each answer, its part of the digest's input without the flags, and then the participant. */
     private final BinaryWriter encoded = new BinaryWriter();
 
     private final Map<String, Integer> indexesByPlayer = new HashMap<>();
+    private final BitSet incorrect = new BitSet();
+    private final BitSet unverified = new BitSet();
     private int[] offsets = new int[16];
     private int[] reactionsMicros = new int[16];
+    private int[] unexplainedMicros = new int[16];
 
-    void addParticipant(Participant participant, int reactionMicros, byte[] digestInput) {
+    void addParticipant(Participant participant, JudgedAnswer judged, @Nullable Boolean correct) {
         int index = getCount();
         if (index == offsets.length) {
             offsets = Arrays.copyOf(offsets, 2 * index);
             reactionsMicros = Arrays.copyOf(reactionsMicros, 2 * index);
+            unexplainedMicros = Arrays.copyOf(unexplainedMicros, 2 * index);
         }
+        long reactionMicros = judged.answer().reactionMicros();
+        AnswerEvidence evidence = judged.evidence();
         offsets[index] = encoded.getSize();
-        reactionsMicros[index] = reactionMicros;
+        reactionsMicros[index] = judged.refusal() == null ? Math.toIntExact(reactionMicros) : REFUSED;
+        unexplainedMicros[index] = Math.clamp(
+                DelayFlags.computeUnexplainedMicros(
+                        reactionMicros,
+                        evidence.maxRoundTripMicros(),
+                        evidence.minRoundTripMicros(),
+                        evidence.probes()),
+                0,
+                Integer.MAX_VALUE);
+        incorrect.set(index, Boolean.FALSE.equals(correct));
+        unverified.set(index, evidence.maxRoundTripMicros() == Durations.UNKNOWN);
         indexesByPlayer.put(participant.playerId(), index);
-        encoded.writeBytes(digestInput).writeValue(participant);
+        encoded.writeBytes(DigestInput.encodeEntry(participant.playerId(), judged.answer(), correct))
+                .writeValue(participant);
     }
 
     int getCount() {
@@ -47,8 +72,17 @@ final class AnswerBuffer {
         return reactionsMicros[index];
     }
 
-    void updateDigest(MessageDigest digest, int index) {
+    int getUnexplainedMicros(int index) {
+        return unexplainedMicros[index];
+    }
+
+    boolean isIncorrect(int index) {
+        return incorrect.get(index);
+    }
+
+    void updateDigest(MessageDigest digest, int index, boolean unexplainedDelay) {
         digest.update(encoded.createReader(offsets[index]).readBytes());
+        digest.update(DigestInput.getEncodedFlags(unexplainedDelay, unverified.get(index)));
     }
 
     Participant readParticipant(int index) {
@@ -57,12 +91,29 @@ final class AnswerBuffer {
         return Participant.read(reader);
     }
 
+    /** A stable radix sort, which takes about 1 ms for 100,000 answers and so needs no steps. */
     int[] sortIndexesByReactionTime() {
-        long[] keys = new long[getCount()];
-        Arrays.setAll(keys, index -> ((long) reactionsMicros[index] << Integer.SIZE) | index);
-        Arrays.sort(keys);
-        int[] indexes = new int[keys.length];
-        Arrays.setAll(indexes, position -> (int) keys[position]);
+        int[] indexes = new int[getCount()];
+        Arrays.setAll(indexes, index -> index);
+        int[] starts = new int[(1 << RADIX_BITS) + 1];
+        for (int shift = 0; shift < KEY_BITS; shift += RADIX_BITS) {
+            Arrays.fill(starts, 0);
+            for (int index : indexes) {
+                starts[getDigit(index, shift) + 1]++;
+            }
+            for (int digit = 1; digit < starts.length; digit++) {
+                starts[digit] += starts[digit - 1];
+            }
+            int[] sorted = new int[indexes.length];
+            for (int index : indexes) {
+                sorted[starts[getDigit(index, shift)]++] = index;
+            }
+            indexes = sorted;
+        }
         return indexes;
+    }
+
+    private int getDigit(int index, int shift) {
+        return (reactionsMicros[index] >>> shift) & ((1 << RADIX_BITS) - 1);
     }
 }

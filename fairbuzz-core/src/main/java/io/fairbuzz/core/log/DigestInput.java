@@ -1,23 +1,28 @@
 package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.codec.BinaryWriter;
-import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.Answer;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.CloseEvidence;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes that a ruling's digest covers, as docs/protocol.md publishes them: a header, then each entry in rank order. */
+/** The bytes that a ruling's digest covers, as docs/protocol.md publishes them: a header, each entry in rank order and, from format 2, a trailer. */
 final class DigestInput {
-    private static final String FORMAT = "fairbuzz-ruling-1";
+    private static final byte[][] ENCODED_FLAGS = {
+        encodeFlags(false, false), encodeFlags(true, false), encodeFlags(false, true), encodeFlags(true, true)
+    };
 
     private final BinaryWriter writer = new BinaryWriter();
 
     private DigestInput() {}
 
     static byte[] encodeHeader(
-            String roomId, int question, long cutoffMicros, @Nullable String winner, int rankedCount) {
+            int format, String roomId, int question, long cutoffMicros, @Nullable String winner, int rankedCount) {
         return new DigestInput()
-                .writeString(FORMAT)
+                .writeString("fairbuzz-ruling-" + format)
                 .writeString(roomId)
                 .writeInt(question)
                 .writeLong(cutoffMicros)
@@ -27,14 +32,33 @@ final class DigestInput {
                 .toByteArray();
     }
 
-    static byte[] encodeEntry(String playerId, JudgedAnswer judged, @Nullable Boolean correct) {
-        List<String> flags = judged.evidence().getFlags();
-        DigestInput input = new DigestInput()
+    /** Returns the part of an entry that precedes its flags. */
+    static byte[] encodeEntry(String playerId, Answer answer, @Nullable Boolean correct) {
+        return new DigestInput()
                 .writeString(playerId)
-                .writeLong(judged.answer().reactionMicros())
-                .writeString(judged.answer().choice());
-        input.writer.writeOptionalBoolean(correct);
-        input.writeInt(flags.size());
+                .writeLong(answer.reactionMicros())
+                .writeString(answer.choice())
+                .writer
+                .writeOptionalBoolean(correct)
+                .toByteArray();
+    }
+
+    /** The result is shared and must not be modified. */
+    static byte[] getEncodedFlags(boolean unexplainedDelay, boolean unverifiedRoundTrip) {
+        return ENCODED_FLAGS[(unexplainedDelay ? 1 : 0) + (unverifiedRoundTrip ? 2 : 0)];
+    }
+
+    static byte[] encodeTrailer(CloseEvidence.Reason closeReason, boolean winnerVerified) {
+        return new DigestInput()
+                .writeString(closeReason.name().toLowerCase(Locale.ROOT))
+                .writer
+                .writeBoolean(winnerVerified)
+                .toByteArray();
+    }
+
+    private static byte[] encodeFlags(boolean unexplainedDelay, boolean unverifiedRoundTrip) {
+        List<String> flags = AnswerEvidence.listFlags(unexplainedDelay, unverifiedRoundTrip);
+        DigestInput input = new DigestInput().writeInt(flags.size());
         flags.forEach(input::writeString);
         return input.writer.toByteArray();
     }

@@ -97,11 +97,28 @@ public sealed interface LogRecord extends Encodable {
      * Closes a question. Each replica builds the ranking from the log and compares it with {@code digest}.
      */
     record Ruling(
-            String roomId, int question, int answerCount, long cutoffMicros, String digest, CloseEvidence evidence)
+            String roomId,
+            int question,
+            int answerCount,
+            long cutoffMicros,
+            String digest,
+            CloseEvidence evidence,
+            int format)
             implements LogRecord {
+        static Ruling read(BinaryReader reader, int format) {
+            return new Ruling(
+                    reader.readString(),
+                    reader.readInt(),
+                    reader.readInt(),
+                    reader.readLong(),
+                    reader.readString(),
+                    CloseEvidence.read(reader),
+                    format);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(8)
+            writer.writeByte(format == 1 ? 8 : 12)
                     .writeString(roomId)
                     .writeNumber(question)
                     .writeNumber(answerCount)
@@ -129,6 +146,14 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** A {@code reading} of one replica's clock that precedes the proposal of every later record. Only that replica uses it. */
+    record MarkClock(long clockId, long reading) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(13).writeNumber(clockId).writeNumber(reading);
+        }
+    }
+
     static LogRecord read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
@@ -140,19 +165,15 @@ public sealed interface LogRecord extends Encodable {
             case 6 ->
                 new BindAnswer(reader.readString(), reader.readInt(), reader.readString(), JudgedAnswer.read(reader));
             case 7 -> new BindPass(reader.readString(), reader.readInt(), reader.readString());
-            case 8 ->
-                new Ruling(
-                        reader.readString(),
-                        reader.readInt(),
-                        reader.readInt(),
-                        reader.readLong(),
-                        reader.readString(),
-                        CloseEvidence.read(reader));
+            case 8 -> Ruling.read(reader, 1);
+
             case 9 -> new ImportValues(reader.readList(StoredValue::read));
             case 10 -> new ConfirmLeadership();
             case 11 ->
                 new MarkPromptWithheld(
                         reader.readString(), reader.readInt(), reader.readString(), reader.readBoolean());
+            case 12 -> Ruling.read(reader, 2);
+            case 13 -> new MarkClock(reader.readLong(), reader.readLong());
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

@@ -28,36 +28,65 @@ public final class Question implements Encodable {
     /** In buzzer mode, the fastest qualifying reactions, slowest first. */
     private final PriorityQueue<Long> fastestReactions = new PriorityQueue<>(Comparator.reverseOrder());
 
+    /** The seats at the opening, until {@link #indexSeats} has made all of them participants. */
+    private List<Seat> openingSeats;
+
+    private Set<String> excludedPlayers = Set.of();
+    private int indexedSeatCount;
     private int undecidedCount;
     private long cutoffMicros;
 
-    private Question(int number, QuestionSettings settings, Collection<Participant> initialParticipants) {
+    private Question(
+            int number,
+            QuestionSettings settings,
+            Collection<Participant> initialParticipants,
+            List<Seat> openingSeats) {
+        this.openingSeats = openingSeats;
         this.number = number;
         this.settings = settings;
         this.correctChoices = settings.correctChoices() == null ? null : new HashSet<>(settings.correctChoices());
-        this.unanswered = LinkedHashMap.newLinkedHashMap(initialParticipants.size());
+        this.unanswered = LinkedHashMap.newLinkedHashMap(initialParticipants.size() + openingSeats.size());
         this.cutoffMicros = settings.answerWindowMicros();
         initialParticipants.forEach(this::putParticipant);
     }
 
     public static Question open(int number, QuestionSettings settings, Collection<Seat> seats) {
-        Set<String> excluded = new HashSet<>(settings.excludedPlayers());
-        List<Participant> participants = new ArrayList<>(seats.size());
-        for (Seat seat : seats) {
-            participants.add(new Participant(
+        return new Question(number, settings, List.of(), new ArrayList<>(seats));
+    }
+
+    public Question copy() {
+        return indexedSeatCount == 0 && !openingSeats.isEmpty()
+                ? new Question(number, settings, List.of(), openingSeats)
+                : new Question(number, settings, listParticipants(), List.of());
+    }
+
+    /**
+     * Makes up to {@code maxSeatCount} further seats participants, and returns whether none remains. A primary opens a
+     * large room in such steps; any access to a participant runs the remaining ones.
+     */
+    public boolean indexSeats(int maxSeatCount) {
+        if (openingSeats.isEmpty()) {
+            return true;
+        }
+        if (indexedSeatCount == 0) {
+            excludedPlayers = new HashSet<>(settings.excludedPlayers());
+        }
+        for (int count = 0; count < maxSeatCount && indexedSeatCount < openingSeats.size(); count++) {
+            Seat seat = openingSeats.get(indexedSeatCount++);
+            putParticipant(new Participant(
                     seat.playerId(),
                     true,
                     seat.sessionHash(),
-                    !excluded.contains(seat.playerId()),
+                    !excludedPlayers.contains(seat.playerId()),
                     false,
                     false,
                     null));
         }
-        return new Question(number, settings, participants);
-    }
-
-    public Question copy() {
-        return new Question(number, settings, listParticipants());
+        if (indexedSeatCount == openingSeats.size()) {
+            openingSeats = List.of();
+            excludedPlayers = Set.of();
+        }
+        return openingSeats.isEmpty();
     }
 
     /** Returns false, and changes nothing, if an answer of the player is already bound. */
@@ -75,7 +104,7 @@ public final class Question implements Encodable {
 
     /** Returns false, and changes nothing, unless the player is undecided. */
     public boolean bindPass(String playerId) {
-        Participant participant = unanswered.get(playerId);
+        Participant participant = getUnanswered().get(playerId);
         if (participant == null || !participant.isUndecided()) {
             return false;
         }
@@ -85,7 +114,7 @@ public final class Question implements Encodable {
 
     /** Returns whether the player is undecided and the value has changed. */
     public boolean setPromptWithheld(String playerId, boolean withheld) {
-        Participant participant = unanswered.get(playerId);
+        Participant participant = getUnanswered().get(playerId);
         if (participant == null || !participant.isUndecided() || participant.promptWithheld() == withheld) {
             return false;
         }
@@ -94,7 +123,7 @@ public final class Question implements Encodable {
     }
 
     public boolean isUndecided(String playerId) {
-        Participant participant = unanswered.get(playerId);
+        Participant participant = getUnanswered().get(playerId);
         return participant != null && participant.isUndecided();
     }
 
@@ -105,7 +134,7 @@ public final class Question implements Encodable {
     }
 
     public @Nullable Participant findParticipant(String playerId) {
-        Participant participant = unanswered.get(playerId);
+        Participant participant = getUnanswered().get(playerId);
         int index = participant == null ? answered.findIndex(playerId) : -1;
         return index < 0 ? participant : answered.readParticipant(index);
     }
@@ -124,6 +153,7 @@ public final class Question implements Encodable {
     }
 
     public int getUndecidedCount() {
+        indexSeats(Integer.MAX_VALUE);
         return undecidedCount;
     }
 
@@ -136,7 +166,12 @@ public final class Question implements Encodable {
     }
 
     List<Participant> listUnanswered() {
-        return List.copyOf(unanswered.values());
+        return List.copyOf(getUnanswered().values());
+    }
+
+    private Map<String, Participant> getUnanswered() {
+        indexSeats(Integer.MAX_VALUE);
+        return unanswered;
     }
 
     private List<Participant> listParticipants() {
@@ -144,12 +179,13 @@ public final class Question implements Encodable {
         for (int index = 0; index < answered.getCount(); index++) {
             participants.add(answered.readParticipant(index));
         }
-        participants.addAll(unanswered.values());
+        participants.addAll(getUnanswered().values());
         return participants;
     }
 
     static Question read(BinaryReader reader) {
-        return new Question(reader.readInt(), QuestionSettings.read(reader), reader.readList(Participant::read));
+        return new Question(
+                reader.readInt(), QuestionSettings.read(reader), reader.readList(Participant::read), List.of());
     }
 
     @Override
@@ -168,10 +204,7 @@ public final class Question implements Encodable {
             return;
         }
         Boolean correct = checkChoice(judged.answer());
-        answered.addParticipant(
-                participant,
-                judged.refusal() == null ? Math.toIntExact(judged.answer().reactionMicros()) : AnswerBuffer.REFUSED,
-                DigestInput.encodeEntry(participant.playerId(), judged, correct));
+        answered.addParticipant(participant, judged, correct);
         QuestionSettings.CloseAfter closeAfter = settings.closeAfter();
         if (closeAfter != null && judged.refusal() == null && !Boolean.FALSE.equals(correct)) {
             fastestReactions.add(judged.answer().reactionMicros());

@@ -1,18 +1,23 @@
 package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.archive.QuestionResults;
+import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.core.model.SharedRuling;
 import java.util.AbstractList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a question that takes no more answers: a function of its bound answers alone. */
 public final class Ranking implements QuestionResults {
+    /** The version of the digest's input and of the flag rule for new rulings. */
+    public static final int FORMAT = 2;
+
     private final Question question;
     private final AnswerBuffer answers;
     private final List<Participant> unanswered;
@@ -23,9 +28,13 @@ public final class Ranking implements QuestionResults {
     /** By answer index; 0 outside the ranking. */
     private final int[] ranks;
 
+    /** The answer indexes with the flag {@code unexplained_delay}. */
+    private final BitSet flagged;
+
     private final SharedRuling shared;
 
-    Ranking(Question question, int[] order, RulingSummary summary) {
+    Ranking(Question question, int[] order, BitSet flagged, RulingSummary summary) {
+        this.flagged = flagged;
         this.question = question;
         this.answers = question.getAnswers();
         this.unanswered = question.listUnanswered();
@@ -41,8 +50,14 @@ public final class Ranking implements QuestionResults {
                         .toList());
     }
 
-    public static Ranking compute(String roomId, Question question) {
-        return new RankingBuilder(roomId, question).buildRanking();
+    public static Ranking compute(String roomId, Question question, CloseEvidence.Reason closeReason, int format) {
+        return new RankingBuilder(roomId, question, format, closeReason == CloseEvidence.Reason.VOIDED)
+                .buildRanking(closeReason);
+    }
+
+    /** Returns the ranking that the primary built when it proposed {@code ruling}. */
+    public static Ranking compute(LogRecord.Ruling ruling, Question question) {
+        return compute(ruling.roomId(), question, ruling.evidence().reason(), ruling.format());
     }
 
     public SharedRuling getShared() {
@@ -87,23 +102,24 @@ public final class Ranking implements QuestionResults {
     public @Nullable PlayerResult findResult(String playerId) {
         int index = answers.findIndex(playerId);
         Participant participant = question.findParticipant(playerId);
-        return participant == null ? null : createResult(participant, index < 0 ? 0 : ranks[index]);
+        return participant == null ? null : createResult(participant, index);
     }
 
     private PlayerResult getResult(int position) {
         return position < order.length
-                ? createResult(answers.readParticipant(order[position]), ranks[order[position]])
-                : createResult(unanswered.get(position - order.length), 0);
+                ? createResult(answers.readParticipant(order[position]), order[position])
+                : createResult(unanswered.get(position - order.length), -1);
     }
 
-    private PlayerResult createResult(Participant participant, int rank) {
+    /** {@code index} is that of the answer, or -1 if there is none. */
+    private PlayerResult createResult(Participant participant, int index) {
         JudgedAnswer judged = participant.judged();
         return new PlayerResult(
                 participant.playerId(),
                 participant.eligible(),
                 participant.passed(),
-                judged,
-                rank,
+                judged == null ? null : judged.withUnexplainedDelay(flagged.get(index)),
+                judged == null ? 0 : ranks[index],
                 judged == null ? null : question.checkChoice(judged.answer()));
     }
 }

@@ -3,112 +3,147 @@ package io.fairbuzz.core.log;
 import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.codec.Sha256;
+import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.timing.DelayFlags;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Orders a question's answers and computes their digest, in steps. A pass may be bound between steps, but no answer. */
+/** Orders and flags a question's answers and computes their digest, in steps. A pass may be bound between steps, but no answer. */
 public final class RankingBuilder {
     private final String roomId;
     private final Question question;
+    private final int format;
     private final AnswerBuffer answers;
-
     /** Answer indexes: the accepted answers by reaction time, then the refused ones. */
     private final int[] order;
 
     private final int rankedCount;
     private final MessageDigest digest = Sha256.createDigest();
+    /** The answer indexes with the flag {@code unexplained_delay}. */
+    private final BitSet flagged = new BitSet();
+    /** The tied answers that precede {@link #orderedCount}, by hash, until the end of their tie is reached. */
+    private final Map<byte[], Integer> tiedIndexes = new TreeMap<>(Arrays::compareUnsigned);
 
-    /** The ties before this position are broken. */
     private int orderedCount;
-
     /** The number of entries in {@link #digest}, or -1 before its header. */
     private int hashedCount = -1;
 
     private @Nullable String winnerId;
+    private boolean winnerVerified;
 
     public RankingBuilder(String roomId, Question question) {
+        this(roomId, question, Ranking.FORMAT, false);
+    }
+
+    /** A {@code voided} question ranks nobody. */
+    RankingBuilder(String roomId, Question question, int format, boolean voided) {
         this.roomId = roomId;
         this.question = question;
+        this.format = format;
         this.answers = question.getAnswers();
         this.order = answers.sortIndexesByReactionTime();
-        int count = order.length;
+        int count = voided ? 0 : order.length;
         while (count > 0 && answers.getReactionMicros(order[count - 1]) > question.getCutoffMicros()) {
             count--;
         }
         this.rankedCount = count;
     }
 
-    /** Processes about {@code maxAnswerCount} answers in each of the two passes, and returns whether both are complete. */
+    /** Processes up to {@code maxAnswerCount} answers in each of the two passes, and returns whether both are complete. */
     public boolean runStep(int maxAnswerCount) {
-        int startPosition = orderedCount;
-        while (orderedCount < order.length) {
-            if (orderedCount - startPosition >= maxAnswerCount) {
+        for (int count = 0; orderedCount < order.length; count++) {
+            if (count == maxAnswerCount) {
                 return false;
             }
-            orderedCount = breakTie(orderedCount);
+            breakTie(orderedCount++);
         }
         if (hashedCount < 0) {
-            winnerId = findWinnerId();
+            judgeMargins();
             digest.update(DigestInput.encodeHeader(
-                    roomId, question.getNumber(), question.getCutoffMicros(), winnerId, rankedCount));
+                    format, roomId, question.getNumber(), question.getCutoffMicros(), winnerId, rankedCount));
             hashedCount = 0;
         }
         for (int count = 0; count < maxAnswerCount && hashedCount < rankedCount; count++) {
-            answers.updateDigest(digest, order[hashedCount++]);
+            int index = order[hashedCount++];
+            answers.updateDigest(digest, index, flagged.get(index));
         }
         return hashedCount == rankedCount;
     }
 
     /** Runs the remaining steps. Call it once. */
-    public Ranking buildRanking() {
+    public Ranking buildRanking(CloseEvidence.Reason closeReason) {
         runStep(Integer.MAX_VALUE);
+        boolean verified = format > 1 && winnerVerified && closeReason != CloseEvidence.Reason.TIME_LIMIT;
+        if (format > 1) {
+            digest.update(DigestInput.encodeTrailer(closeReason, verified));
+        }
         return new Ranking(
                 question,
                 order,
+                flagged,
                 new RulingSummary(
                         roomId,
                         question.getNumber(),
                         question.getCutoffMicros(),
                         winnerId,
                         rankedCount,
-                        HexFormat.of().formatHex(digest.digest())));
+                        HexFormat.of().formatHex(digest.digest()),
+                        format > 1 ? closeReason : null,
+                        verified));
     }
 
-    private @Nullable String findWinnerId() {
-        for (int position = 0; position < rankedCount; position++) {
-            Participant participant = answers.readParticipant(order[position]);
-            if (!Boolean.FALSE.equals(
-                    question.checkChoice(requireNonNull(participant.judged()).answer()))) {
-                return participant.playerId();
+    /** Finds the flags and the winner. In format 1, each answer was flagged when it was bound. */
+    private void judgeMargins() {
+        long nextReactionMicros = question.getCutoffMicros();
+        long runnerUpReactionMicros = nextReactionMicros;
+        int winnerIndex = -1;
+        for (int position = rankedCount - 1; position >= 0; position--) {
+            int index = order[position];
+            flagged.set(
+                    index,
+                    format > 1
+                            ? DelayFlags.isFlagged(
+                                    answers.getUnexplainedMicros(index),
+                                    nextReactionMicros - answers.getReactionMicros(index))
+                            : requireNonNull(answers.readParticipant(index).judged())
+                                    .evidence()
+                                    .unexplainedDelay());
+            if (!answers.isIncorrect(index)) {
+                runnerUpReactionMicros = nextReactionMicros;
+                nextReactionMicros = answers.getReactionMicros(index);
+                winnerIndex = index;
             }
         }
-        return null;
+        if (winnerIndex >= 0) {
+            Participant winner = answers.readParticipant(winnerIndex);
+            winnerId = winner.playerId();
+            winnerVerified = DelayFlags.isVerified(requireNonNull(winner.judged()), runnerUpReactionMicros);
+        }
     }
 
-    /** Sorts the run of equal accepted reaction times at {@code start} by hash, and returns the position after it. */
-    private int breakTie(int start) {
-        int reactionMicros = answers.getReactionMicros(order[start]);
-        int end = start + 1;
-        while (end < order.length && answers.getReactionMicros(order[end]) == reactionMicros) {
-            end++;
+    /** Collects a run of equal accepted reaction times, and sorts it by hash at its last {@code position}. */
+    private void breakTie(int position) {
+        int reactionMicros = answers.getReactionMicros(order[position]);
+        boolean tiesWithNext = reactionMicros != AnswerBuffer.REFUSED
+                && position + 1 < order.length
+                && answers.getReactionMicros(order[position + 1]) == reactionMicros;
+        if (!tiesWithNext && tiedIndexes.isEmpty()) {
+            return;
         }
-        if (end - start > 1 && reactionMicros != AnswerBuffer.REFUSED) {
-            String hashPrefix = roomId + ":" + question.getNumber() + ":";
-            Map<byte[], Integer> indexesByHash = new TreeMap<>(Arrays::compareUnsigned);
-            for (int position = start; position < end; position++) {
-                String playerId = answers.readParticipant(order[position]).playerId();
-                indexesByHash.put(Sha256.hashText(hashPrefix + playerId), order[position]);
+        String playerId = answers.readParticipant(order[position]).playerId();
+        tiedIndexes.put(Sha256.hashText(roomId + ":" + question.getNumber() + ":" + playerId), order[position]);
+        if (!tiesWithNext) {
+            int target = position + 1 - tiedIndexes.size();
+            for (int index : tiedIndexes.values()) {
+                order[target++] = index;
             }
-            int position = start;
-            for (int index : indexesByHash.values()) {
-                order[position++] = index;
-            }
+            tiedIndexes.clear();
         }
-        return end;
     }
 }

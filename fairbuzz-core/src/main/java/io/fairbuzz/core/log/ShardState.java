@@ -51,7 +51,7 @@ public final class ShardState {
     }
 
     /** Like {@link #applyRecord(LogRecord)}. Through {@code ranker}, the primary supplies the ranking that it has computed already. */
-    public boolean applyRecord(LogRecord record, BiFunction<String, Question, Ranking> ranker) {
+    public boolean applyRecord(LogRecord record, BiFunction<LogRecord.Ruling, Question, Ranking> ranker) {
         return switch (record) {
             case LogRecord.CreateRoom create -> createRoom(create);
             case LogRecord.SeatPlayer seat -> updateRoom(seat.roomId(), room -> seatPlayer(room, seat));
@@ -75,6 +75,7 @@ public final class ShardState {
             }
             case LogRecord.Ruling ruling -> updateRoom(ruling.roomId(), room -> closeQuestion(room, ruling, ranker));
             case LogRecord.ConfirmLeadership _ -> false;
+            case LogRecord.MarkClock _ -> true;
             case LogRecord.ImportValues values -> {
                 rulingCount = Math.max(rulingCount, archive.importValues(values.values()));
                 yield true;
@@ -194,12 +195,13 @@ public final class ShardState {
         return true;
     }
 
-    private boolean closeQuestion(Room room, LogRecord.Ruling ruling, BiFunction<String, Question, Ranking> ranker) {
+    private boolean closeQuestion(
+            Room room, LogRecord.Ruling ruling, BiFunction<LogRecord.Ruling, Question, Ranking> ranker) {
         Question question = room.findOpenQuestion(ruling.question());
         if (question == null || question.getAnswerCount() != ruling.answerCount()) {
             return false;
         }
-        Ranking ranking = ranker.apply(room.getId(), question);
+        Ranking ranking = ranker.apply(ruling, question);
         RulingSummary summary = ranking.getShared().summary();
         if (!summary.digest().equals(ruling.digest()) || summary.cutoffMicros() != ruling.cutoffMicros()) {
             throw new IllegalStateException("this replica computed " + summary + ", but the log holds " + ruling);

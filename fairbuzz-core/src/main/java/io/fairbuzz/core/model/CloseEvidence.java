@@ -10,7 +10,7 @@ import io.fairbuzz.core.codec.Encodable;
  * @param durationMicros from the opening to the decision to close, or {@link Durations#UNKNOWN}
  * @param deadlineMicros the cutoff plus the largest allowance in the room, counted from each player's prompt
  * @param silentCount eligible players with neither an answer nor a pass
- * @param failover whether a primary or gateway of the shard failed or stalled while the question was open
+ * @param failover whether the shard was disturbed while the question was open
  */
 public record CloseEvidence(Reason reason, long durationMicros, long deadlineMicros, int silentCount, boolean failover)
         implements Encodable {
@@ -21,7 +21,11 @@ public record CloseEvidence(Reason reason, long durationMicros, long deadlineMic
         /** The deadline of the last silent player passed. */
         DEADLINE,
         /** Every silent player had left or was away. */
-        PLAYERS_AWAY
+        PLAYERS_AWAY,
+        /** The wall-time limit ended the wait for a player who may still have had an eligible answer. */
+        TIME_LIMIT,
+        /** The host voided the open question. Nobody is ranked. */
+        VOIDED
     }
 
     public static CloseEvidence read(BinaryReader reader) {

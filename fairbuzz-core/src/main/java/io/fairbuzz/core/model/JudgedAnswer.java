@@ -15,6 +15,12 @@ public record JudgedAnswer(Answer answer, @Nullable RefusalReason refusal, Answe
         return answer.equals(retry) ? refusal : RefusalReason.CONFLICTING_RETRY;
     }
 
+    public JudgedAnswer withUnexplainedDelay(boolean flagged) {
+        return flagged == evidence.unexplainedDelay()
+                ? this
+                : new JudgedAnswer(answer, refusal, evidence.withUnexplainedDelay(flagged));
+    }
+
     public static JudgedAnswer read(BinaryReader reader) {
         return new JudgedAnswer(
                 Answer.read(reader), reader.readOptionalEnum(REFUSAL_REASONS), AnswerEvidence.read(reader));

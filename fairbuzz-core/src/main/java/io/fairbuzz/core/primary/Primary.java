@@ -42,7 +42,7 @@ final class Primary {
     /** Applies the oldest uncommitted record of this term, and returns whether it took effect. */
     boolean applyRecord(LogRecord record) {
         boolean effective = context.state.applyRecord(
-                record, (roomId, _) -> requireNonNull(context.proposedRankings.remove(roomId)));
+                record, (ruling, _) -> requireNonNull(context.proposedRankings.remove(ruling.roomId())));
         context.pipeline.onRecordApplied(effective);
         return effective;
     }

@@ -208,7 +208,7 @@ final class Round {
         if (!continueRanking()) {
             context.busyRooms.add(room);
         } else if (mayClose) {
-            proposeRuling(requireNonNull(rankingBuilder).buildRanking(), now);
+            proposeRuling(requireNonNull(rankingBuilder).buildRanking(findCloseReason()), now);
             return true;
         }
         if (getCutoffMicros() < announcedCutoffMicros && now >= nextCutoffNoticeAt) {
@@ -272,7 +272,8 @@ final class Round {
                         decided.getAnswerCount(),
                         decided.getCutoffMicros(),
                         ranking.getShared().summary().digest(),
-                        evidence),
+                        evidence,
+                        Ranking.FORMAT),
                 () -> {
                     context.environment.observeRuling(evidence, context.readClock() - lastResponseAt);
                     sendRulings(ranking);

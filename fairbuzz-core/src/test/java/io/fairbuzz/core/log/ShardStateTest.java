@@ -11,6 +11,7 @@ import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.ProbeEvidence;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RoomSettings;
@@ -45,21 +46,22 @@ class ShardStateTest {
     }
 
     static LogRecord createAnswer(int playerIndex, long reactionMicros, String choice) {
-        var evidence = new AnswerEvidence(1, 1, 1, 1, 1, 0, 0, false, false, false);
+        var evidence = new AnswerEvidence(1, 1, 1, 1, 1, 0, 0, false, false, false, ProbeEvidence.NONE);
         return new LogRecord.BindAnswer(
                 ROOM, 1, "p" + playerIndex, new JudgedAnswer(new Answer(reactionMicros, choice), null, evidence));
     }
 
     static Ranking closeQuestion(ShardState state) {
         var question = state.findOpenQuestion(ROOM, 1);
-        var ranking = Ranking.compute(ROOM, question);
+        var ranking = Ranking.compute(ROOM, question, CLOSE.reason(), Ranking.FORMAT);
         assertThat(state.applyRecord(new LogRecord.Ruling(
                         ROOM,
                         1,
                         question.getAnswerCount(),
                         question.getCutoffMicros(),
                         ranking.getShared().summary().digest(),
-                        CLOSE)))
+                        CLOSE,
+                        Ranking.FORMAT)))
                 .isTrue();
         return ranking;
     }
@@ -136,7 +138,7 @@ class ShardStateTest {
             state.applyRecord(createAnswer(index + 1, reactions[index], "a"));
         }
         var summary = closeQuestion(state).getShared().summary();
-        assertThat(summary).isEqualTo(new RulingSummary(ROOM, 1, 60, "p1", 5, summary.digest()));
+        assertThat(summary).isEqualTo(new RulingSummary(ROOM, 1, 60, "p1", 5, summary.digest(), CLOSE.reason(), true));
     }
 
     @Test
@@ -144,11 +146,11 @@ class ShardStateTest {
         var state = openQuestion(2);
         assertThat(state.applyRecord(createAnswer(0, 20, "a"))).isTrue();
         assertThat(state.applyRecord(createAnswer(0, 10, "a"))).isFalse();
-        assertThat(state.applyRecord(new LogRecord.Ruling(ROOM, 1, 2, 100, "00", CLOSE)))
+        assertThat(state.applyRecord(new LogRecord.Ruling(ROOM, 1, 2, 100, "00", CLOSE, Ranking.FORMAT)))
                 .isFalse();
         var ranking = closeQuestion(state);
         assertThat(state.applyRecord(createAnswer(1, 5, "a"))).isFalse();
-        assertThat(state.applyRecord(new LogRecord.Ruling(ROOM, 1, 1, 100, "00", CLOSE)))
+        assertThat(state.applyRecord(new LogRecord.Ruling(ROOM, 1, 1, 100, "00", CLOSE, Ranking.FORMAT)))
                 .isFalse();
         assertThat(ranking.getShared().top())
                 .extracting(RankingEntry::reactionMicros)
@@ -159,7 +161,7 @@ class ShardStateTest {
     @Test
     void differentDigestStopsTheReplica() {
         var state = openQuestion(1);
-        assertThatThrownBy(() -> state.applyRecord(new LogRecord.Ruling(ROOM, 1, 0, 100, "00", CLOSE)))
+        assertThatThrownBy(() -> state.applyRecord(new LogRecord.Ruling(ROOM, 1, 0, 100, "00", CLOSE, Ranking.FORMAT)))
                 .isInstanceOf(IllegalStateException.class);
     }
 }

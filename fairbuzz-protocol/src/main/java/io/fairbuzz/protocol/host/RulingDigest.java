@@ -24,7 +24,7 @@ public final class RulingDigest {
         MessageDigest sha256 = createSha256();
         try (DataOutputStream output =
                 new DataOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), sha256))) {
-            writeString(output, "fairbuzz-ruling-1");
+            writeString(output, ruling.closeReason() == null ? "fairbuzz-ruling-1" : "fairbuzz-ruling-2");
             writeString(output, ruling.roomId());
             output.writeInt(ruling.question());
             output.writeLong(ruling.cutoffUs());
@@ -39,6 +39,10 @@ public final class RulingDigest {
                 for (String flag : entry.flags()) {
                     writeString(output, flag);
                 }
+            }
+            if (ruling.closeReason() != null) {
+                writeString(output, ruling.closeReason());
+                output.writeBoolean(Boolean.TRUE.equals(ruling.winnerVerified()));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

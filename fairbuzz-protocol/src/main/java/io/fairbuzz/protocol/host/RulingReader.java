@@ -43,6 +43,8 @@ public final class RulingReader {
         for (JsonNode entry : requireField(page, "ranking", JsonNode::isArray)) {
             entries.add(readEntry(entry));
         }
+        // The digest of format 1 covers neither field, so one may not appear without the other.
+        boolean hasCloseFields = page.has("winner_verified") || page.has("close_reason");
         return new Ruling(
                 requireField(page, "room_id", JsonNode::isTextual).textValue(),
                 requireField(page, "question", JsonNode::isInt).intValue(),
@@ -50,6 +52,14 @@ public final class RulingReader {
                 requireNullableText(page, "winner"),
                 requireField(page, "ranked_count", JsonNode::isInt).intValue(),
                 requireField(page, "digest", JsonNode::isTextual).textValue(),
+                hasCloseFields
+                        ? requireField(page, "winner_verified", JsonNode::isBoolean)
+                                .booleanValue()
+                        : null,
+                hasCloseFields
+                        ? requireField(page, "close_reason", JsonNode::isTextual)
+                                .textValue()
+                        : null,
                 entries);
     }
 

@@ -67,6 +67,10 @@ final class AnswerReports {
                 .put("unexplained_delay_ms", observed.unexplainedDelayMillis())
                 .put("reconnected", observed.reconnected())
                 .put("failover", observed.failover());
+        if (observed.probes() != null) {
+            target.put("usual_round_trip_us", observed.probes().usualRoundTripMicros())
+                    .put("hold_us", getKnownDuration(observed.probes().holdMicros()));
+        }
         observed.getFlags().forEach(target.putArray("flags")::add);
     }
 

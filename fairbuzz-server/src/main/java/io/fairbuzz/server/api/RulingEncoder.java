@@ -36,6 +36,10 @@ final class RulingEncoder {
             json.writeStringField("winner", summary.winner());
             json.writeNumberField("ranked_count", summary.rankedCount());
             json.writeStringField("digest", summary.digest());
+            if (summary.closeReason() != null) {
+                json.writeBooleanField("winner_verified", summary.winnerVerified());
+                json.writeStringField("close_reason", Responses.getPublicName(summary.closeReason()));
+            }
             json.writeArrayFieldStart("ranking");
             for (RankingEntry entry : entries) {
                 writeEntry(json, entry);
