@@ -5,6 +5,7 @@ import io.fairbuzz.server.api.HostApi;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.ClientSecurityConfig;
 import io.fairbuzz.server.cluster.ClusterAgent;
+import io.fairbuzz.server.cluster.ClusterIdentity;
 import io.fairbuzz.server.cluster.ControlClient;
 import io.fairbuzz.server.cluster.MapCache;
 import io.fairbuzz.server.cluster.PeerAddresses;
@@ -103,7 +104,7 @@ public final class Node implements AutoCloseable {
         agent = null;
         try {
             if (runningAgent != null) {
-                runningAgent.handOverDuties(shutdownTimeout);
+                runningAgent.transferLeadershipAndPlayers(shutdownTimeout);
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
@@ -116,7 +117,8 @@ public final class Node implements AutoCloseable {
         InetSocketAddress clientAddress = resolveListenAddress("client.listen", config.clientListen());
         InetSocketAddress peerAddress = resolveListenAddress("peer.listen", config.peerListen());
         ClientSecurity security = addComponent(ClientSecurity.start(securityConfig, clientAddress.getAddress()));
-        addComponent(DataDirectoryLock.lockDirectory(config.dataDirectory(), config.nodeId()));
+        DataDirectoryLock directoryLock =
+                addComponent(DataDirectoryLock.lockDirectory(config.dataDirectory(), config.nodeId()));
         PrometheusMeterRegistry meters =
                 addComponent(new NodeMetrics(config.dataDirectory())).getRegistry();
 
@@ -124,6 +126,13 @@ public final class Node implements AutoCloseable {
         PeerAddresses addresses = new PeerAddresses(cluster, clusterConfig.seeds(), peerRoutes);
         NettyNodeTransport transport =
                 addComponent(new NettyNodeTransport(loadCredentials(), addresses, config.peerSourceAddress(), meters));
+        ClusterIdentity identity =
+                new ClusterIdentity(config.dataDirectory(), config.nodeId(), transport::setClusterId);
+        if (!directoryLock.hasCurrentFormat()) {
+            identity.migrateFromFormat1();
+            directoryLock.recordCurrentFormat();
+        }
+        identity.verifyDirectory();
         ControlClient control = new ControlClient(clusterConfig, transport, cluster);
         ReplicationService replication =
                 addComponent(new RaftReplicationService(transport, replicationOptions, meters));
@@ -154,6 +163,7 @@ public final class Node implements AutoCloseable {
         ClusterAgent newAgent = addComponent(new ClusterAgent(
                 config,
                 clusterConfig,
+                identity,
                 cluster,
                 addresses,
                 control,

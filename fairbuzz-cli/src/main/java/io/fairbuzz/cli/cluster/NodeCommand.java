@@ -6,6 +6,7 @@ import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -46,6 +47,10 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // A restarted peer may keep its name and change its address. By default, the JVM caches lookups for 30 s and
+        // failed ones for 10 s.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         putOverride("node.id", nodeId);
         putOverride(
                 "node.data_dir",

@@ -3,6 +3,7 @@ package io.fairbuzz.protocol.files;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.CopyOption;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,6 +15,8 @@ public final class DurableFiles {
     public interface ContentWriter {
         void writeContent(Path temporaryFile) throws IOException;
     }
+
+    private static final String TEMPORARY_PREFIX = ".fairbuzz-";
 
     private DurableFiles() {}
 
@@ -29,7 +32,7 @@ public final class DurableFiles {
 
     private static void writeAndRename(Path file, ContentWriter writer, CopyOption... options) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling("");
-        Path temporaryFile = Files.createTempFile(directory, ".fairbuzz-", ".tmp");
+        Path temporaryFile = Files.createTempFile(directory, TEMPORARY_PREFIX, ".tmp");
         try {
             writer.writeContent(temporaryFile);
             sync(temporaryFile);
@@ -37,6 +40,15 @@ public final class DurableFiles {
             sync(directory);
         } finally {
             Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    /** Deletes what a crash during {@link #replaceFile} or {@link #createFile} left in {@code directory}. */
+    public static void deleteTemporaryFiles(Path directory) throws IOException {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, TEMPORARY_PREFIX + "*")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
         }
     }
 

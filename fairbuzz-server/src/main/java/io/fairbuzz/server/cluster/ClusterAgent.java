@@ -9,7 +9,6 @@ import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +58,7 @@ public final class ClusterAgent implements AutoCloseable {
     public ClusterAgent(
             NodeConfig node,
             ClusterConfig cluster,
+            ClusterIdentity identity,
             MapCache cache,
             PeerAddresses addresses,
             ControlClient client,
@@ -69,9 +70,11 @@ public final class ClusterAgent implements AutoCloseable {
         this.cache = cache;
         this.services = services;
         this.client = client;
-        this.replicas = new LocalReplicas(node, cluster, cache, replication, services, controlExecutor);
+        this.replicas = new LocalReplicas(node, cluster, identity, cache, replication, services, controlExecutor);
         this.groups = new GroupReconciler(node.nodeId(), services, client);
-        loadStoredMap();
+        cache.setClusterIdListener(identity::bindCluster);
+        cache.acceptChanges(
+                Stream.ofNullable(MapFile.findSnapshot(node.dataDirectory())).toList());
         cache.addChangeListener(() -> LockSupport.unpark(reconcileThread));
         new ControlServer(transport, cache, addresses, client, replicas, controlExecutor)
                 .registerHandlers(this::createHeartbeat);
@@ -106,12 +109,12 @@ public final class ClusterAgent implements AutoCloseable {
      * Announces the shutdown, and blocks until this node leads no group and has no player, no peer can take them over,
      * or {@code timeout} has passed. Its replicas stay assigned to it.
      */
-    public void handOverDuties(Duration timeout) throws InterruptedException {
+    public void transferLeadershipAndPlayers(Duration timeout) throws InterruptedException {
         stopping = true;
         LockSupport.unpark(heartbeatThread);
         LockSupport.unpark(reconcileThread);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (hasDuties() && System.nanoTime() - deadlineNanos < 0 && hasReadyPeer()) {
+        while (hasLeadershipOrPlayers() && System.nanoTime() - deadlineNanos < 0 && hasReadyPeer()) {
             Thread.sleep(HANDOVER_POLL_MILLIS);
         }
     }
@@ -131,17 +134,24 @@ public final class ClusterAgent implements AutoCloseable {
         controlExecutor.shutdownNow();
     }
 
-    private void loadStoredMap() {
-        if (Files.exists(node.dataDirectory().resolve(MapFile.NAME))) {
-            try {
-                cache.acceptChanges(List.of(MapFile.readSnapshot(node.dataDirectory())));
-            } catch (IOException exception) {
-                LOGGER.error("Fetching the cluster map from other nodes: {}", exception.getMessage());
-            }
-        }
+    private CompletableFuture<Void> checkSeeds() {
+        return SeedCheck.findMajorityRefusals(cluster.seeds().stream()
+                        .map(seed -> client.probeNode(seed.nodeId()))
+                        .toList())
+                .thenAccept(refusals -> {
+                    if (!refusals.isEmpty()) {
+                        FatalError.halt(
+                                "node.data_dir=" + node.dataDirectory()
+                                        + " belongs to another cluster than most of cluster.seeds: "
+                                        + refusals.getFirst()
+                                        + ". Start this node with its own directory or an empty one",
+                                null);
+                    }
+                });
     }
 
     private void runHeartbeats() {
+        CompletableFuture<Void> seedCheck = checkSeeds();
         if (cache.getMap().version == 0) {
             // A founder without a map starts the first control group, so it asks for an existing map before that.
             client.sendHeartbeat(createHeartbeat());
@@ -151,7 +161,7 @@ public final class ClusterAgent implements AutoCloseable {
         while (!closed) {
             currentMapVersion = client.sendHeartbeat(createHeartbeat()) ? cache.getMap().version : -1;
             LockSupport.unpark(reconcileThread);
-            if (!recovery.isDone()) {
+            if (!recovery.isDone() && seedCheck.isDone()) {
                 String obstacle = Readiness.findObstacle(node.nodeId(), cluster, cache.getMap(), replicas);
                 if (obstacle == null) {
                     recovery.complete(null);
@@ -219,8 +229,7 @@ public final class ClusterAgent implements AutoCloseable {
         ClusterMap map = cache.getMap();
         Member member = new Member(
                 node.nodeId(), node.clientUrl(), node.peerAdvertise(), node.machine(), node.zone(), !stopping, false);
-        return new Heartbeat(
-                member, map.clusterId, map.version, recovery.isDone() && !stopping, services.getPlayerCount(), reports);
+        return new Heartbeat(member, map.version, recovery.isDone() && !stopping, services.getPlayerCount(), reports);
     }
 
     private boolean isLeaving() {
@@ -228,7 +237,7 @@ public final class ClusterAgent implements AutoCloseable {
         return stopping || (member != null && member.draining());
     }
 
-    private boolean hasDuties() {
+    private boolean hasLeadershipOrPlayers() {
         return services.getPlayerCount() > 0
                 || replicas.getLogs().values().stream()
                         .map(ReplicatedLog::getLeader)

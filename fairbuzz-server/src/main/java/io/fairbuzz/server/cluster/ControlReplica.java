@@ -128,6 +128,10 @@ final class ControlReplica implements ReplicatedStateMachine {
     private void applyChange(MapChange change) {
         ClusterMap newMap = appliedMap.applyChanges(List.of(change));
         cache.acceptChanges(List.of(change));
+        if (!change.clusterId().equals(cache.getMap().clusterId)) {
+            throw new IllegalStateException("the control log belongs to cluster " + change.clusterId()
+                    + ", not to cluster " + cache.getMap().clusterId);
+        }
         appliedMap = newMap;
     }
 

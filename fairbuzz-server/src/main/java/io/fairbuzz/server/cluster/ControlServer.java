@@ -87,10 +87,7 @@ final class ControlServer {
     private Heartbeat.Reply handleHeartbeat(Heartbeat heartbeat) {
         ClusterMap map = cache.getMap();
         Member sender = heartbeat.member();
-        if (map.version > 0 && heartbeat.mapVersion() > 0 && !map.clusterId.equals(heartbeat.clusterId())) {
-            throw new IllegalStateException("the data directory of node " + sender.nodeId() + " belongs to cluster "
-                    + heartbeat.clusterId() + ", not to cluster " + map.clusterId);
-        }
+
         if (heartbeat.mapVersion() > map.version) {
             addresses.reportAddress(sender.nodeId(), sender.peerAddress());
             client.suggestContact(sender.nodeId());

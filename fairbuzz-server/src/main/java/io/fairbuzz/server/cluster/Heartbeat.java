@@ -9,15 +9,8 @@ import org.jspecify.annotations.Nullable;
  * lacks.
  *
  * @param member the sender's addresses and labels; {@code live} is false while it shuts down
- * @param clusterId empty while {@code mapVersion} is 0
  */
-record Heartbeat(
-        Member member,
-        String clusterId,
-        long mapVersion,
-        boolean ready,
-        int playerCount,
-        List<ReplicaReport> replicas) {
+record Heartbeat(Member member, long mapVersion, boolean ready, int playerCount, List<ReplicaReport> replicas) {
 
     /**
      * The state of one running replica.

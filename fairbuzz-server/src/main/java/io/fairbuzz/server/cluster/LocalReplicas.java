@@ -4,6 +4,7 @@ import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ final class LocalReplicas {
 
     private final NodeConfig node;
     private final ClusterConfig cluster;
+    private final ClusterIdentity identity;
     private final MapCache cache;
     private final ReplicationService replication;
     private final NodeServices services;
@@ -41,12 +43,14 @@ final class LocalReplicas {
     LocalReplicas(
             NodeConfig node,
             ClusterConfig cluster,
+            ClusterIdentity identity,
             MapCache cache,
             ReplicationService replication,
             NodeServices services,
             ScheduledExecutorService controlExecutor) {
         this.node = node;
         this.cluster = cluster;
+        this.identity = identity;
         this.cache = cache;
         this.replication = replication;
         this.services = services;
@@ -140,9 +144,10 @@ final class LocalReplicas {
         LOGGER.info("Starting the replica of {} with members {}", Assignment.describeGroup(shard), members);
         if (shard == Assignment.CONTROL_GROUP) {
             ControlReplica replica = new ControlReplica(cluster, cache, controlExecutor);
-            logs.put(shard, replica.startGroup(replication, getControlDirectory(), members));
+            logs.put(shard, replica.startGroup(replication, identity.claimReplica(ControlReplica.GROUP_ID), members));
             controlReplica = replica;
         } else {
+            identity.claimReplica(ShardHost.getGroupId(shard));
             logs.put(shard, services.startReplica(shard, members));
         }
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class MapCache implements ClusterView {
     private final int firstShardId;
     private final List<String> configuredFallbackEndpoints;
     private volatile ClusterMap map = ClusterMap.EMPTY;
+    private Consumer<String> clusterIdListener = _ -> {};
 
     /** See {@link ClusterConfig} for the parameters. */
     public MapCache(int firstShardId, List<String> fallbackUrls) {
@@ -30,6 +32,11 @@ public final class MapCache implements ClusterView {
 
     ClusterMap getMap() {
         return map;
+    }
+
+    /** {@code listener} receives the cluster ID before the first map becomes visible. It may block. */
+    synchronized void setClusterIdListener(Consumer<String> listener) {
+        clusterIdListener = listener;
     }
 
     /** Applies those of {@code changes} that extend the cached map, and ignores the others. */
@@ -72,6 +79,9 @@ public final class MapCache implements ClusterView {
         }
         if (accepted.isEmpty()) {
             return false;
+        }
+        if (map.version == 0) {
+            clusterIdListener.accept(accepted.getLast().clusterId());
         }
         map = map.applyChanges(accepted);
         return true;

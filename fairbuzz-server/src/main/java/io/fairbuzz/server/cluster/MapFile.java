@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A whole {@link ClusterMap} on disk. */
 final class MapFile {
@@ -18,6 +20,16 @@ final class MapFile {
             return MapCodec.decodeChange(Files.readAllBytes(file));
         } catch (IOException | UncheckedIOException exception) {
             throw new IOException("cannot read " + file + ": " + exception, exception);
+        }
+    }
+
+    /** Returns null if the file is absent or corrupt. Other nodes, or the control log, then supply the map. */
+    static @Nullable MapChange findSnapshot(Path directory) {
+        try {
+            return Files.exists(directory.resolve(NAME)) ? readSnapshot(directory) : null;
+        } catch (IOException exception) {
+            LoggerFactory.getLogger(MapFile.class).error("Ignoring the stored cluster map: {}", exception.getMessage());
+            return null;
         }
     }
 

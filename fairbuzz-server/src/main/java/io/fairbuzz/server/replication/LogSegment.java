@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -66,36 +67,43 @@ final class LogSegment {
         return segment;
     }
 
-    /** Verifies an existing file and passes each payload to {@code visitor}. Only the last segment can be torn. */
+    /**
+     * Verifies an existing file and passes each payload to {@code visitor}. Only the last segment can be torn.
+     *
+     * <p>The last segment is replaced by a durable copy of its valid records. After a failed fsync, Linux keeps the
+     * unwritten pages readable and marks them clean, so another fsync of the same file would prove nothing.
+     */
     static LogSegment open(Path file, boolean isLast, Consumer<byte[]> visitor) throws IOException {
         String name = file.getFileName().toString();
         if (!name.matches("\\d{19}\\" + FILE_SUFFIX)) {
             throw new IOException(file + " is not a log segment of format 1");
         }
-        LogSegment segment = new LogSegment(file, Long.parseLong(name.replace(FILE_SUFFIX, "")));
+        long firstIndex = Long.parseLong(name.replace(FILE_SUFFIX, ""));
         ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+        List<byte[]> payloads = new ArrayList<>();
         int offset = 0;
-        while (isValidRecord(content, offset) && content.getLong(offset + INDEX_OFFSET) == segment.getNextIndex()) {
-            byte[] payload = copyPayload(content, offset);
-            visitor.accept(payload);
-            offset = segment.addRecord(payload);
+        while (isValidRecord(content, offset)
+                && content.getLong(offset + INDEX_OFFSET) == firstIndex + payloads.size()) {
+            payloads.add(copyPayload(content, offset));
+            offset += HEADER_BYTES + payloads.getLast().length;
         }
         if (isLast) {
-            segment.requireNoLaterBatch(content, offset);
-            // Also makes durable what a killed process left in the page cache.
-            segment.truncateFrom(segment.getNextIndex());
+            requireNoLaterBatch(file, content, offset, firstIndex + payloads.size());
+            DurableFiles.replaceFile(file, Arrays.copyOf(content.array(), offset));
         }
+        LogSegment segment = new LogSegment(file, firstIndex);
+        payloads.forEach(visitor.andThen(segment::addRecord));
         return segment;
     }
 
-    private void requireNoLaterBatch(ByteBuffer content, int invalidOffset) throws IOException {
-        long invalidIndex = getNextIndex();
+    private static void requireNoLaterBatch(Path file, ByteBuffer content, int invalidOffset, long invalidIndex)
+            throws IOException {
         for (int offset = invalidOffset; offset + HEADER_BYTES < content.limit(); offset++) {
             long batchIndex = content.getLong(offset + BATCH_INDEX_OFFSET);
             if (batchIndex > invalidIndex
                     && batchIndex < invalidIndex + content.limit()
                     && isValidRecord(content, offset)) {
-                throw createCorruptionError(invalidIndex);
+                throw createCorruptionError(file, invalidIndex);
             }
         }
     }
@@ -124,6 +132,10 @@ final class LogSegment {
     }
 
     IOException createCorruptionError(long index) {
+        return createCorruptionError(file, index);
+    }
+
+    private static IOException createCorruptionError(Path file, long index) {
         return new IOException("log segment " + file + " is corrupt at index=" + index);
     }
 
@@ -177,12 +189,11 @@ final class LogSegment {
         return offset + buffer.limit();
     }
 
-    private synchronized int addRecord(byte[] payload) {
+    private synchronized void addRecord(byte[] payload) {
         if (++recordCount == offsets.length) {
             offsets = Arrays.copyOf(offsets, 2 * offsets.length);
         }
         offsets[recordCount] = offsets[recordCount - 1] + HEADER_BYTES + payload.length;
-        return offsets[recordCount];
     }
 
     /** Returns null if the segment does not hold {@code index}. */

@@ -1,8 +1,7 @@
 package io.fairbuzz.server.replication;
 
-import io.fairbuzz.protocol.files.DurableFiles;
+import io.fairbuzz.server.storage.ChecksummedFile;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The nodes that a replica has seen as members, one ID on each line of a file. It tells an outdated list of initial
+ * The nodes that a replica has seen as members. It tells an outdated list of initial
  * members from one that is newer than the log. Losing it can only delay a recovery. Thread-safe.
  */
 final class MemberHistory {
@@ -20,7 +19,7 @@ final class MemberHistory {
     MemberHistory(Path file) throws IOException {
         this.file = file;
         if (Files.exists(file)) {
-            nodeIds.addAll(Files.readAllLines(file));
+            nodeIds.addAll(List.of(ChecksummedFile.readJson(file, String[].class)));
         }
     }
 
@@ -30,7 +29,7 @@ final class MemberHistory {
 
     synchronized void addMembers(List<String> members) throws IOException {
         if (nodeIds.addAll(members)) {
-            DurableFiles.replaceFile(file, (String.join("\n", nodeIds) + "\n").getBytes(StandardCharsets.UTF_8));
+            ChecksummedFile.writeJson(file, nodeIds);
         }
     }
 }

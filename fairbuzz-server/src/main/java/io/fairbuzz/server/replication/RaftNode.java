@@ -22,6 +22,7 @@ import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotExecutor;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.util.Utils;
 import io.fairbuzz.core.recovery.LogPosition;
@@ -105,9 +106,20 @@ final class RaftNode extends NodeImpl {
         return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
     }
 
-    /** Returns a factory that gives this node {@code storage} and a {@link LockingLogManager} for it. */
-    JRaftServiceFactory createServiceFactory(SegmentedLogStorage storage) {
+    /** Returns a factory that gives this node its three storages, and a {@link LockingLogManager} for the log. */
+    JRaftServiceFactory createServiceFactory(
+            SegmentedLogStorage storage, VoteStorage votes, SnapshotStorage snapshots) {
         return new DefaultJRaftServiceFactory() {
+            @Override
+            public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
+                return votes;
+            }
+
+            @Override
+            public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
+                return snapshots;
+            }
+
             @Override
             public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
                 return storage;

@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.StateMachine;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -16,15 +16,17 @@ final class RaftNodeOptions extends NodeOptions {
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
 
     private final RaftRequestSender requestSender;
+    private final SegmentedLogStorage logStorage;
     private final int stepDownTimeoutMillis;
 
     RaftNodeOptions(
             RaftNode node,
             ReplicationContext context,
-            Path directory,
+            ReplicaDirectory directory,
             List<String> initialMembers,
             StateMachine stateMachine,
-            RaftRequestSender requestSender) {
+            RaftRequestSender requestSender)
+            throws IOException {
         this.requestSender = requestSender;
         ReplicationOptions options = context.options();
         stepDownTimeoutMillis = options.getStepDownTimeoutMillis();
@@ -32,17 +34,21 @@ final class RaftNodeOptions extends NodeOptions {
         // Used only while the log is empty, and then the recovery rule decides whether an election may start.
         setInitialConf(RaftNode.createConfiguration(initialMembers));
         setElectionTimeoutMs(options.electionTimeoutMillis());
-        setRaftMetaUri(directory.resolve("vote").toString());
-        setSnapshotUri(directory.resolve("snapshots").toString());
+        setRaftMetaUri(directory.getVoteFile().toString());
+        setSnapshotUri(directory.getSnapshotDirectory().toString());
         setSnapshotIntervalSecs(0);
         setCatchupMargin(64);
         // A broken connection ends the request sooner.
         setRpcInstallSnapshotTimeout((int) TimeUnit.DAYS.toMillis(1));
         setRaftOptions(createRaftOptions());
         int segmentBytes = Math.clamp(options.snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT, 1, MAX_SEGMENT_BYTES);
-        SegmentedLogStorage storage = new SegmentedLogStorage(
-                directory.resolve("log"), segmentBytes, context.meters(), context.onFatalError());
-        setServiceFactory(node.createServiceFactory(storage));
+        logStorage = new SegmentedLogStorage(
+                directory.getLogDirectory(), segmentBytes, context.meters(), context.onFatalError());
+        setServiceFactory(node.createServiceFactory(
+                logStorage,
+                new VoteStorage(directory.getVoteFile(), context.onFatalError()),
+                new ChecksummedSnapshotStorage(
+                        directory.getSnapshotDirectory(), getRaftOptions(), context.onFatalError())));
     }
 
     private static RaftOptions createRaftOptions() {
@@ -57,6 +63,10 @@ final class RaftNodeOptions extends NodeOptions {
         options.setMaxAppendBufferSize(ReplicatedLog.MAX_ENTRY_BYTES);
         options.setMaxByteCountPerRpc(SNAPSHOT_CHUNK_BYTES);
         return options;
+    }
+
+    SegmentedLogStorage getLogStorage() {
+        return logStorage;
     }
 
     RaftRequestSender getRequestSender() {

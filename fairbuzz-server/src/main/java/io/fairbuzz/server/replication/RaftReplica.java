@@ -4,7 +4,6 @@ import com.google.protobuf.Message;
 import io.fairbuzz.core.recovery.RecoveryRule.Stage;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +22,9 @@ final class RaftReplica implements ReplicatedLog {
 
     private final ReadConfirmer readConfirmer;
     private final ReplicaRecovery recovery;
+    private final RaftRequestSender requestSender;
+    private final RunningDigest digest = new RunningDigest();
+    private final DivergenceDetector divergenceDetector;
     private final StateMachineDriver driver;
     private final RaftRequestHandler requestHandler;
     private final GroupAdministrator administrator;
@@ -32,7 +34,7 @@ final class RaftReplica implements ReplicatedLog {
     RaftReplica(
             ReplicationContext context,
             String groupId,
-            Path directory,
+            ReplicaDirectory directory,
             List<String> initialMembers,
             ReplicatedStateMachine stateMachine,
             Consumer<RaftReplica> onClose)
@@ -49,10 +51,12 @@ final class RaftReplica implements ReplicatedLog {
                 new ThreadPoolExecutor.DiscardPolicy());
         readConfirmer =
                 new ReadConfirmer(node, Duration.ofMillis(context.options().getStepDownTimeoutMillis()));
-        MemberHistory history = new MemberHistory(directory.resolve("members-v1"));
+        MemberHistory history = new MemberHistory(directory.getMembersFile());
         recovery = new ReplicaRecovery(node, context, initialMembers, history, readConfirmer, executor);
-        RaftRequestSender requestSender = new RaftRequestSender(groupId, context, recovery, executor);
-        driver = new StateMachineDriver(node, stateMachine, context, recovery, requestSender, executor);
+        requestSender = new RaftRequestSender(groupId, context, recovery, executor);
+        divergenceDetector = new DivergenceDetector(node, context, digest, directory.getDivergenceFile(), executor);
+        driver = new StateMachineDriver(
+                node, stateMachine, context, recovery, requestSender, digest, divergenceDetector, executor);
         requestHandler = new RaftRequestHandler(node, context, recovery, executor);
         administrator = new GroupAdministrator(node, context, driver, executor);
         crashDetector = new LeaderCrashDetector(node, context.transport(), executor);
@@ -78,6 +82,14 @@ final class RaftReplica implements ReplicatedLog {
         return recovery.declareLost(lostNodes);
     }
 
+    DivergenceDetector.Reply findCheckpoint(long index) {
+        return new DivergenceDetector.Reply(digest.findCheckpoint(index));
+    }
+
+    boolean hasDigestMismatch() {
+        return !divergenceDetector.getDisagreeingNodes().isEmpty();
+    }
+
     void handleDisconnect(String nodeId) {
         if (nodeId.equals(getLeader())) {
             crashDetector.handleLeaderDisconnect(nodeId);
@@ -86,9 +98,9 @@ final class RaftReplica implements ReplicatedLog {
 
     @Override
     public void append(long term, byte[] data) {
-        if (data.length == 0 || data.length > MAX_ENTRY_BYTES) {
+        if (StateMachineDriver.isInternalEntry(data) || data.length > MAX_ENTRY_BYTES) {
             throw new IllegalArgumentException(
-                    "entry of byteCount=" + data.length + " is outside 1.." + MAX_ENTRY_BYTES);
+                    "entry of byteCount=" + data.length + " is reserved or is outside 1.." + MAX_ENTRY_BYTES);
         }
         Leadership leadership = driver.getLeadership();
         if (leadership != null && leadership.getTerm() == term) {
@@ -126,7 +138,8 @@ final class RaftReplica implements ReplicatedLog {
                 state.appliedIndex(),
                 state.members(),
                 isRecovering(),
-                recovery.getMissingNodes());
+                recovery.getMissingNodes(),
+                divergenceDetector.getDisagreeingNodes());
     }
 
     @Override
@@ -140,9 +153,18 @@ final class RaftReplica implements ReplicatedLog {
     }
 
     @Override
+    public void startNewSegment() {
+        nodeOptions.getLogStorage().requestNewSegment();
+    }
+
+    @Override
     public CompletableFuture<Void> takeSnapshot() {
         StatusFuture saved = new StatusFuture(node.getGroupId(), "save a snapshot");
-        node.snapshot(saved);
+        if (requestSender.isInstallingSnapshot()) {
+            saved.fail("a follower is copying the previous one");
+        } else {
+            node.snapshot(saved);
+        }
         return saved;
     }
 

@@ -65,18 +65,28 @@ public final class RaftReplicationService implements ReplicationService {
         transport.registerRequestHandler(MessageType.RAFT_SNAPSHOT, this::handleRaftRequest);
         transport.registerRequestHandler(MessageType.RAFT_RECOVERY, (_, payload) -> handleReportRequest(payload));
         transport.registerRequestHandler(MessageType.RAFT_OVERRIDE, (_, payload) -> handleOverride(payload));
+        transport.registerRequestHandler(MessageType.RAFT_DIGEST, (_, payload) -> handleDigestRequest(payload));
         transport.addDisconnectListener(
                 nodeId -> replicas.values().forEach(replica -> replica.handleDisconnect(nodeId)));
-        registerGauge("replicas", _ -> true);
-        registerGauge("replicas.leading", replica -> transport.getLocalNodeId().equals(replica.getLeader()));
-        registerGauge("replicas.leaderless", replica -> replica.getLeader() == null);
-        registerGauge("replicas.recovering", RaftReplica::isRecovering);
+        registerGauge("replicas", "Replicas on this node", _ -> true);
+        registerGauge(
+                "replicas.leading",
+                "Replicas that lead their group",
+                replica -> transport.getLocalNodeId().equals(replica.getLeader()));
+        registerGauge("replicas.leaderless", "Replicas that know of no leader", replica -> replica.getLeader() == null);
+        registerGauge(
+                "replicas.recovering", "Replicas that have not caught up since their start", RaftReplica::isRecovering);
+        registerGauge(
+                "replicas.mismatched",
+                "Replicas whose digest differs from that of another member",
+                RaftReplica::hasDigestMismatch);
     }
 
-    private void registerGauge(String name, Predicate<RaftReplica> isCounted) {
+    private void registerGauge(String name, String description, Predicate<RaftReplica> isCounted) {
         Gauge.builder(
                         "fairbuzz.replication." + name,
                         () -> replicas.values().stream().filter(isCounted).count())
+                .description(description)
                 .register(context.meters());
     }
 
@@ -90,7 +100,12 @@ public final class RaftReplicationService implements ReplicationService {
         try {
             Path realDirectory = DurableFiles.createDirectories(directory);
             RaftReplica replica = new RaftReplica(
-                    context, groupId, realDirectory, List.copyOf(initialMembers), stateMachine, closed -> {
+                    context,
+                    groupId,
+                    new ReplicaDirectory(realDirectory),
+                    List.copyOf(initialMembers),
+                    stateMachine,
+                    closed -> {
                         if (replicas.remove(groupId, closed)) {
                             groupIds.remove(groupId);
                         }
@@ -122,6 +137,12 @@ public final class RaftReplicationService implements ReplicationService {
         return getReplica(RecoveryMessages.decode(payload, String.class))
                 .createReport()
                 .thenApply(RecoveryMessages::encode);
+    }
+
+    private CompletableFuture<byte[]> handleDigestRequest(byte[] payload) {
+        DivergenceDetector.Request request = RecoveryMessages.decode(payload, DivergenceDetector.Request.class);
+        return CompletableFuture.completedFuture(
+                RecoveryMessages.encode(getReplica(request.groupId()).findCheckpoint(request.index())));
     }
 
     private CompletableFuture<byte[]> handleOverride(byte[] payload) {

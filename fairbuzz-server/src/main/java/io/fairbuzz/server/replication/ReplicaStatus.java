@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members voting members according to the local log; empty until this replica has received any
  * @param recoveryWaitingFor members whose reports this replica still needs before it may take part
+ * @param disagreeingNodes members whose digest of the applied entries differs from this replica's
  */
 public record ReplicaStatus(
         String groupId,
@@ -18,4 +19,5 @@ public record ReplicaStatus(
         long appliedIndex,
         List<String> members,
         boolean recovering,
-        List<String> recoveryWaitingFor) {}
+        List<String> recoveryWaitingFor,
+        List<String> disagreeingNodes) {}

@@ -15,7 +15,8 @@ public interface ReplicatedLog extends AutoCloseable {
     int MAX_PENDING_ENTRIES = 512;
 
     /**
-     * Proposes a non-empty entry without waiting; {@code data} must not be modified afterward. Does nothing unless
+     * Proposes an entry without waiting. {@code data} must not be modified afterward, and must be neither empty nor a
+     * single zero byte, which are the replication layer's own entries. Does nothing unless
      * this replica leads in {@code term}. The entries that one thread appends in a term commit in order and without
      * gaps, or else that leadership ends and only a prefix of them commits.
      */
@@ -46,7 +47,13 @@ public interface ReplicatedLog extends AutoCloseable {
     /** On the leader, hands over to the member {@code nodeId}. Succeeds once that node is known to lead. */
     CompletableFuture<Void> transferLeadership(String nodeId);
 
-    /** Saves a snapshot and truncates the log now. This also happens automatically as the log grows. */
+    /** Makes the next entry start a new log file, so that a truncation can remove every earlier entry from the disk. */
+    void startNewSegment();
+
+    /**
+     * Saves a snapshot and truncates the log now. This also happens automatically as the log grows. Fails while a
+     * follower copies the previous snapshot.
+     */
     CompletableFuture<Void> takeSnapshot();
 
     /** Stops the replica and waits until the state machine is no longer called. Keeps its directory. */

@@ -12,6 +12,14 @@ public interface ReplicatedStateMachine {
     /** Applies a committed entry. Indexes increase but have gaps, which hold Raft's own entries. Must not block. */
     void apply(long index, long term, byte[] data);
 
+    /**
+     * Returns a value that is equal on all replicas, of any release, after exactly the entries passed to {@link #apply} so
+     * far. Replicas compare it, together with a digest of those entries.
+     */
+    default CompletableFuture<Long> readStateDigest() {
+        return CompletableFuture.completedFuture(0L);
+    }
+
     /** This replica leads in {@code term}, and {@link #apply} was called for every entry of earlier terms. */
     void onLeaderStart(long term);
 

@@ -30,6 +30,11 @@ public record ReplicationOptions(int electionTimeoutMillis, long snapshotLogByte
         return electionTimeoutMillis / HEARTBEATS_PER_ELECTION_TIMEOUT;
     }
 
+    /** A leader appends a checkpoint this long after the first entry that follows the previous one. */
+    int getCheckpointDelayMillis() {
+        return 6 * electionTimeoutMillis;
+    }
+
     /** A leader that no quorum has answered for this long steps down. No read relies on it. */
     int getStepDownTimeoutMillis() {
         return 2 * electionTimeoutMillis;

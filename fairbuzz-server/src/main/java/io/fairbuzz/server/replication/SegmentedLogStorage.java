@@ -22,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -47,18 +48,24 @@ final class SegmentedLogStorage implements LogStorage {
     /** A status query may still read the last term of a closed replica. */
     private volatile boolean closed;
 
+    private final AtomicBoolean newSegmentRequested = new AtomicBoolean();
+
     SegmentedLogStorage(
             Path directory, int segmentBytes, MeterRegistry meters, BiConsumer<String, Throwable> onFatalError) {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         this.onFatalError = onFatalError;
-        syncTimer = meters.timer("fairbuzz.replication.log.sync");
+        syncTimer = Timer.builder("fairbuzz.replication.log.sync")
+                .description("Time to write and fsync one batch of log entries")
+                .register(meters);
     }
 
     @Override
     public boolean init(LogStorageOptions options) {
         return runOrHalt("open", () -> {
-            List<Path> files = Directories.listFiles(Files.createDirectories(directory));
+            List<Path> files = Directories.listFiles(Files.createDirectories(directory)).stream()
+                    .filter(file -> !file.endsWith(ReplicaDirectory.OWNER_FILE_NAME))
+                    .toList();
             for (Path file : files) {
                 LogSegment previous = findLastSegment();
                 LogSegment segment = LogSegment.open(
@@ -145,12 +152,17 @@ final class SegmentedLogStorage implements LogStorage {
         return entries.size();
     }
 
+    void requestNewSegment() {
+        newSegmentRequested.set(true);
+    }
+
     private LogSegment prepareSegment(long index) throws IOException {
         LogSegment segment = findLastSegment();
         if (segment != null && segment.getNextIndex() != index) {
             throw new IOException("index=" + index + " does not follow lastLogIndex=" + getLastLogIndex());
         }
-        if (segment == null || segment.getUsedBytes() >= segmentBytes) {
+        int maxUsedBytes = newSegmentRequested.getAndSet(false) ? 1 : segmentBytes;
+        if (segment == null || segment.getUsedBytes() >= maxUsedBytes) {
             segment = LogSegment.create(directory, index);
             segments.put(index, segment);
         }

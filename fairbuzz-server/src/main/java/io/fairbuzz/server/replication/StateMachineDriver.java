@@ -13,9 +13,11 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,16 +27,22 @@ final class StateMachineDriver extends StateMachineAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(StateMachineDriver.class);
     private static final int ENTRY_OVERHEAD_BYTES = 48;
 
+    /** Makes every replica record its {@link RunningDigest} at the same index. */
+    private static final byte[] CHECKPOINT_ENTRY = {0};
+
     private final RaftNode node;
     private final ReplicatedStateMachine stateMachine;
     private final ReplicationContext context;
     private final ReplicaRecovery recovery;
     private final RaftRequestSender requestSender;
+    private final RunningDigest digest;
+    private final DivergenceDetector divergenceDetector;
     private final Executor replicaExecutor;
     private final Counter appliedEntries;
     private final Counter electionsWon;
     private volatile @Nullable String leader;
     private volatile @Nullable Leadership leadership;
+    private boolean checkpointScheduled;
     private long lastLedTerm;
     private long bytesUntilSnapshot;
 
@@ -44,15 +52,23 @@ final class StateMachineDriver extends StateMachineAdapter {
             ReplicationContext context,
             ReplicaRecovery recovery,
             RaftRequestSender requestSender,
+            RunningDigest digest,
+            DivergenceDetector divergenceDetector,
             Executor replicaExecutor) {
         this.node = node;
         this.stateMachine = stateMachine;
         this.context = context;
         this.recovery = recovery;
         this.requestSender = requestSender;
+        this.digest = digest;
+        this.divergenceDetector = divergenceDetector;
         this.replicaExecutor = replicaExecutor;
-        appliedEntries = context.meters().counter("fairbuzz.replication.applied.entries");
-        electionsWon = context.meters().counter("fairbuzz.replication.elections.won");
+        appliedEntries = Counter.builder("fairbuzz.replication.applied.entries")
+                .description("Log entries that this node's replicas have applied")
+                .register(context.meters());
+        electionsWon = Counter.builder("fairbuzz.replication.elections.won")
+                .description("Elections that this node's replicas have won")
+                .register(context.meters());
         resetSnapshotThreshold();
     }
 
@@ -70,9 +86,12 @@ final class StateMachineDriver extends StateMachineAdapter {
     public void onApply(Iterator entries) {
         while (entries.hasNext()) {
             byte[] data = convertToArray(entries.getData());
-            // Empty entries belong to the replication layer.
-            if (data.length > 0) {
+            if (!isInternalEntry(data)) {
                 runOrHalt("apply an entry", () -> stateMachine.apply(entries.getIndex(), entries.getTerm(), data));
+                digest.addEntry(entries.getIndex(), data);
+                scheduleCheckpoint();
+            } else if (data.length > 0) {
+                runOrHalt("record a checkpoint", () -> recordCheckpoint(entries.getIndex()));
             }
             if (entries.done() != null) {
                 entries.done().run(Status.OK());
@@ -86,6 +105,26 @@ final class StateMachineDriver extends StateMachineAdapter {
             resetSnapshotThreshold();
             context.blockingExecutor().execute(() -> node.snapshot(null));
         }
+    }
+
+    static boolean isInternalEntry(byte[] data) {
+        return data.length == 0 || Arrays.equals(data, CHECKPOINT_ENTRY);
+    }
+
+    private void scheduleCheckpoint() {
+        Leadership current = leadership;
+        if (current != null && !checkpointScheduled) {
+            checkpointScheduled = true;
+            RaftTimers.SCHEDULER.schedule(
+                    () -> replicaExecutor.execute(() -> current.appendEntry(CHECKPOINT_ENTRY)),
+                    context.options().getCheckpointDelayMillis(),
+                    TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void recordCheckpoint(long index) {
+        checkpointScheduled = false;
+        digest.addCheckpoint(index, stateMachine.readStateDigest()).thenRun(divergenceDetector::scheduleComparison);
     }
 
     private static byte[] convertToArray(@Nullable ByteBuffer buffer) {
@@ -106,16 +145,20 @@ final class StateMachineDriver extends StateMachineAdapter {
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
         runOrHalt("start a snapshot", () -> {
             CompletableFuture<Void> saved = stateMachine.saveSnapshot(Path.of(writer.getPath()));
-            saved.whenCompleteAsync((_, _) -> finishSnapshot(saved, writer, done), context.blockingExecutor());
+            RunningDigest.Saved savedDigest = digest.captureState();
+            saved.whenCompleteAsync(
+                    (_, _) -> finishSnapshot(saved, savedDigest, writer, done), context.blockingExecutor());
         });
     }
 
-    private void finishSnapshot(CompletableFuture<Void> saved, SnapshotWriter writer, Closure done) {
+    private void finishSnapshot(
+            CompletableFuture<Void> saved, RunningDigest.Saved savedDigest, SnapshotWriter writer, Closure done) {
         Status status = new Status(RaftError.ECANCELED, "the replica is stopping");
         try {
             if (node.getNodeState().isActive()) {
                 runOrHalt("save a snapshot", () -> {
                     saved.join();
+                    savedDigest.writeFile(Path.of(writer.getPath()));
                     SnapshotFiles.addAllFiles(writer);
                 });
                 status = Status.OK();
@@ -130,6 +173,8 @@ final class StateMachineDriver extends StateMachineAdapter {
         try {
             SnapshotFiles.verifyAllFiles(reader);
             stateMachine.loadSnapshot(Path.of(reader.getPath()));
+            digest.loadSnapshot(Path.of(reader.getPath()));
+            divergenceDetector.scheduleComparison();
             return true;
         } catch (Throwable e) {
             halt("load a snapshot", e);
@@ -148,6 +193,8 @@ final class StateMachineDriver extends StateMachineAdapter {
         lastLedTerm = term;
         electionsWon.increment();
         recovery.markCaughtUp();
+        // Starts the digest of a new log, and covers the last entries of the previous leader.
+        started.appendEntry(CHECKPOINT_ENTRY);
         leadership = started;
         leader = context.transport().getLocalNodeId();
         runOrHalt("start leading", () -> stateMachine.onLeaderStart(term));

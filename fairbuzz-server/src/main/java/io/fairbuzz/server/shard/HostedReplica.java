@@ -95,6 +95,12 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
         });
     }
 
+    /** The log holds each ruling's digest, which a replica checks, so the count shows whether all of them took effect. */
+    @Override
+    public CompletableFuture<Long> readStateDigest() {
+        return CompletableFuture.supplyAsync(() -> replica.getState().getRulingCount(), thread);
+    }
+
     @Override
     public void onLeaderStart(long term) {
         thread.execute(() -> replica.startLeading(term));

@@ -11,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Payloads are passed on without copying and never compared.
 record Frame(int kind, int code, long id, byte[] payload) {
-    static final int PROTOCOL_VERSION = 1;
+
     static final int HEADER_BYTES = 14;
 
-    /** First frame of a client. {@code code} is the protocol version, {@code id} the stream ID or 0. */
+    /** The first frame in each direction, a {@link Hello}. {@code id} is the stream ID or 0. */
     static final int HELLO = 1;
     /** Like {@link #HELLO}, for a connection that carries bulk data. */
     static final int HELLO_BULK = 2;
-    /** The server has accepted the connection, or is still reading it. */
+    /** The server is still reading the connection. */
     static final int KEEPALIVE = 3;
     /** The client closes an idle connection. */
     static final int CLOSE = 4;

@@ -20,6 +20,7 @@ final class InboundConnection extends Connection {
 
     private final TransportLoop bulkLoop;
     private @Nullable String peerNodeId;
+    private String peerClusterId = "";
     private long streamId;
     private int openRequestCount;
 
@@ -40,7 +41,11 @@ final class InboundConnection extends Connection {
             return;
         }
         switch (frame.kind()) {
-            case Frame.MESSAGE -> loop.handlers.dispatchMessage(peerNodeId, frame);
+            case Frame.MESSAGE -> {
+                if (loop.handshaker.isPermitted(peerClusterId, frame.code())) {
+                    loop.handlers.dispatchMessage(peerNodeId, frame);
+                }
+            }
             case Frame.REQUEST -> handleRequest(peerNodeId, frame);
             case Frame.CLOSE -> close(null);
             default -> throw new ProtocolException("unexpected frame kind=" + frame.kind());
@@ -49,11 +54,19 @@ final class InboundConnection extends Connection {
 
     private void handleHello(Frame hello) throws IOException {
         String nodeId = readPeerNodeId();
-        if (hello.code() != Frame.PROTOCOL_VERSION || hello.kind() > Frame.HELLO_BULK) {
-            LOG.warn("nodeId={} uses protocol version={}, expected {}", nodeId, hello.code(), Frame.PROTOCOL_VERSION);
-            throw new ProtocolException("unsupported protocol version=" + hello.code());
+        Hello peer = Hello.decode(hello);
+        try {
+            loop.handshaker.acceptPeer(nodeId, peer);
+        } catch (TransportException refusal) {
+            if (!peer.equals(Hello.VERSION_1)) {
+                writeHello();
+                channel.flush();
+            }
+            close(refusal);
+            return;
         }
         peerNodeId = nodeId;
+        peerClusterId = peer.clusterId();
         streamId = hello.id();
         loop.removeInbound(this);
         if (hello.kind() == Frame.HELLO) {
@@ -70,8 +83,12 @@ final class InboundConnection extends Connection {
     private void acceptStream() {
         if (channel.isActive()) {
             loop.addInbound(this);
-            writeFrame(new Frame(Frame.KEEPALIVE, 0, 0));
+            writeHello();
         }
+    }
+
+    private void writeHello() {
+        writeFrame(loop.handshaker.createHello().toFrame(Frame.HELLO, 0));
     }
 
     private void handleRequest(String fromNodeId, Frame request) {
@@ -85,7 +102,12 @@ final class InboundConnection extends Connection {
                             ? new Frame(Frame.RESPONSE, 0, requestId, payload)
                             : createErrorFrame(requestId, (TransportException) error));
         }));
-        loop.handlers.dispatchRequest(fromNodeId, request, response);
+        if (loop.handshaker.isPermitted(peerClusterId, request.code())) {
+            loop.handlers.dispatchRequest(fromNodeId, request, response);
+        } else {
+            response.completeExceptionally(
+                    new TransportException(Reason.NOT_DELIVERED, "the two nodes have not joined the same cluster yet"));
+        }
     }
 
     private static Frame createErrorFrame(long requestId, TransportException error) {

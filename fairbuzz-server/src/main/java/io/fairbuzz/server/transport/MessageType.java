@@ -13,7 +13,8 @@ public enum MessageType {
     RAFT(16, false),
     RAFT_SNAPSHOT(17, true),
     RAFT_RECOVERY(18, false),
-    RAFT_OVERRIDE(19, false);
+    RAFT_OVERRIDE(19, false),
+    RAFT_DIGEST(20, false);
 
     private final int code;
     private final boolean bulk;
@@ -26,6 +27,11 @@ public enum MessageType {
     /** Whether messages of this type, and their responses, use the separate connection for bulk data. */
     public boolean isBulk() {
         return bulk;
+    }
+
+    /** A new node fetches the cluster map, and an operator's command has no data directory. */
+    static boolean isPermittedBeforeJoining(int code) {
+        return code == CONTROL.code || code == RAFT_OVERRIDE.code;
     }
 
     int getCode() {

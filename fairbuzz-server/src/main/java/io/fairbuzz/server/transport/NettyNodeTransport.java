@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -33,6 +34,7 @@ public final class NettyNodeTransport implements NodeTransport {
     private final NodeCredentials credentials;
     private final String localNodeId;
     private final HandlerRegistry handlers = new HandlerRegistry();
+    private final Handshaker handshaker;
     private final TransportLoop priorityLoop;
     private final TransportLoop bulkLoop;
     private final AtomicLong lastRequestId = new AtomicLong();
@@ -44,7 +46,7 @@ public final class NettyNodeTransport implements NodeTransport {
             AddressResolver resolver,
             @Nullable InetAddress sourceAddress,
             MeterRegistry meters) {
-        this(credentials, resolver, sourceAddress, meters, IDLE_TIMEOUT);
+        this(credentials, resolver, sourceAddress, meters, IDLE_TIMEOUT, ProtocolVersions.SUPPORTED);
     }
 
     NettyNodeTransport(
@@ -52,12 +54,14 @@ public final class NettyNodeTransport implements NodeTransport {
             AddressResolver resolver,
             @Nullable InetAddress sourceAddress,
             MeterRegistry meters,
-            Duration idleTimeout) {
+            Duration idleTimeout,
+            ProtocolVersions versions) {
+        handshaker = new Handshaker(versions);
         this.credentials = credentials;
         localNodeId = credentials.getNodeId();
         Connector connector = new Connector(credentials.createClientContext(), resolver, sourceAddress);
-        priorityLoop = new TransportLoop(false, connector, handlers, idleTimeout, meters);
-        bulkLoop = new TransportLoop(true, connector, handlers, idleTimeout, meters);
+        priorityLoop = new TransportLoop(false, connector, handshaker, handlers, idleTimeout, meters);
+        bulkLoop = new TransportLoop(true, connector, handshaker, handlers, idleTimeout, meters);
     }
 
     /** Starts accepting connections and returns the bound address. */
@@ -99,6 +103,19 @@ public final class NettyNodeTransport implements NodeTransport {
     @Override
     public String getLocalNodeId() {
         return localNodeId;
+    }
+
+    /** Binds this node to a cluster. Existing connections are closed, because they were accepted without the ID. */
+    public void setClusterId(String clusterId) {
+        handshaker.setClusterId(clusterId);
+        for (TransportLoop loop : List.of(priorityLoop, bulkLoop)) {
+            loop.closeConnections("this node has joined cluster " + clusterId);
+        }
+    }
+
+    @Override
+    public int getProtocolVersion(String nodeId) {
+        return handshaker.getProtocolVersion(nodeId);
     }
 
     @Override

@@ -29,6 +29,11 @@ public interface NodeTransport extends AutoCloseable {
 
     String getLocalNodeId();
 
+    /** Returns the protocol version last negotiated with {@code nodeId}, or else the lowest supported one. */
+    default int getProtocolVersion(String nodeId) {
+        return ProtocolVersions.SUPPORTED.min();
+    }
+
     /**
      * Sends a one-way message to any node, including the local one. Messages of one type from one thread arrive in
      * order and at most once. Any of them may be lost: on a broken connection, a full queue or an unknown address.

@@ -13,6 +13,7 @@ import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -61,7 +62,7 @@ final class OutboundConnection extends Connection {
         ChannelPromise connected = channel.newPromise().addListener(result -> {
             if (result.isSuccess()) {
                 long streamId = destination instanceof Destination.Node ? loop.streamId : 0;
-                writeFrame(new Frame(loop.bulk ? Frame.HELLO_BULK : Frame.HELLO, Frame.PROTOCOL_VERSION, streamId));
+                writeFrame(loop.handshaker.createHello().toFrame(loop.bulk ? Frame.HELLO_BULK : Frame.HELLO, streamId));
             } else {
                 close(result.cause());
             }
@@ -98,7 +99,7 @@ final class OutboundConnection extends Connection {
     @Override
     void handleFrame(Frame frame) throws IOException {
         if (!established) {
-            completeHandshake();
+            completeHandshake(Hello.decode(frame));
             return;
         }
         awaitingAcknowledgement = false;
@@ -119,10 +120,16 @@ final class OutboundConnection extends Connection {
         }
     }
 
-    private void completeHandshake() throws IOException {
+    private void completeHandshake(Hello peer) throws IOException {
         String peerNodeId = readPeerNodeId();
         if (destination instanceof Destination.Node node && !node.nodeId().equals(peerNodeId)) {
             throw new ProtocolException(channel.remoteAddress() + " presented the certificate of nodeId=" + peerNodeId);
+        }
+        try {
+            loop.handshaker.acceptPeer(peerNodeId, peer);
+        } catch (TransportException refusal) {
+            close(refusal);
+            return;
         }
         established = true;
         for (Frame frame = backlog.poll(); frame != null; frame = backlog.poll()) {
@@ -156,15 +163,36 @@ final class OutboundConnection extends Connection {
         if (cause == null) {
             return;
         }
-        TransportException error = established
-                ? new TransportException(Reason.DISCONNECTED, "lost the connection to " + destination + ": " + cause)
-                : new TransportException(
-                        isRefusal(cause) ? Reason.CONNECTION_REFUSED : Reason.NOT_DELIVERED,
-                        "cannot connect to " + destination + ": " + cause);
+        TransportException error = convertFailure(cause);
         loop.reportFailure(destination, error);
         for (long requestId : List.copyOf(pendingRequests.keySet())) {
             failRequest(requestId, error);
         }
+    }
+
+    private TransportException convertFailure(Throwable cause) {
+        if (cause instanceof TransportException refusal) {
+            return refusal;
+        }
+        String detail = destination + ": " + describeFailure(cause);
+        return established
+                ? new TransportException(Reason.DISCONNECTED, "lost the connection to " + detail)
+                : new TransportException(
+                        isRefusal(cause) ? Reason.CONNECTION_REFUSED : Reason.NOT_DELIVERED,
+                        "cannot connect to " + detail);
+    }
+
+    /** The TLS library's own message is the same for every cause. */
+    private static String describeFailure(Throwable failure) {
+        Throwable rootCause = failure;
+        boolean certificateRefused = false;
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            rootCause = cause;
+            certificateRefused |= cause instanceof CertificateException;
+        }
+        return certificateRefused
+                ? "TLS handshake failed: its certificate was not issued by this node's ca.crt (" + rootCause + ")"
+                : rootCause.toString();
     }
 
     /** A dying process, or a proxy in front of a dead one, accepts a connection and then resets or closes it. */

@@ -12,6 +12,8 @@ public final class TransportException extends RuntimeException {
         CONNECTION_REFUSED,
         /** No address, no connection, no handler or a full queue. The request was not processed. */
         NOT_DELIVERED,
+        /** The node belongs to another cluster. The request was not processed. */
+        OTHER_CLUSTER,
         /** The connection broke. The request may have been processed. */
         DISCONNECTED,
         /** The timeout expired. The request may have been, or may still be, processed. */

@@ -2,6 +2,7 @@ package io.fairbuzz.server.transport;
 
 import io.fairbuzz.server.transport.TransportException.Reason;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.netty.channel.ChannelException;
@@ -41,6 +42,7 @@ final class TransportLoop {
     final EventLoop eventLoop;
     final boolean bulk;
     final Connector connector;
+    final Handshaker handshaker;
     final HandlerRegistry handlers;
     final int idleTimeoutTicks;
     final int silenceTimeoutTicks;
@@ -59,18 +61,36 @@ final class TransportLoop {
     private volatile boolean closed;
 
     TransportLoop(
-            boolean bulk, Connector connector, HandlerRegistry handlers, Duration idleTimeout, MeterRegistry meters) {
+            boolean bulk,
+            Connector connector,
+            Handshaker handshaker,
+            HandlerRegistry handlers,
+            Duration idleTimeout,
+            MeterRegistry meters) {
         this.bulk = bulk;
         this.connector = connector;
+        this.handshaker = handshaker;
         this.handlers = handlers;
         idleTimeoutTicks = (int) (idleTimeout.toMillis() / TICK_MILLIS);
         silenceTimeoutTicks = (bulk ? 5_000 : 3_000) / TICK_MILLIS;
         String trafficClass = bulk ? "bulk" : "priority";
         Tags tags = Tags.of("class", trafficClass);
-        sentBytes = meters.counter("fairbuzz.transport.sent.bytes", tags);
-        receivedBytes = meters.counter("fairbuzz.transport.received.bytes", tags);
-        disconnects = meters.counter("fairbuzz.transport.disconnects", tags);
-        meters.gauge("fairbuzz.transport.connections", tags, connectionCount);
+        sentBytes = Counter.builder("fairbuzz.transport.sent.bytes")
+                .description("Bytes sent to other nodes, before encryption")
+                .tags(tags)
+                .register(meters);
+        receivedBytes = Counter.builder("fairbuzz.transport.received.bytes")
+                .description("Bytes received from other nodes, after decryption")
+                .tags(tags)
+                .register(meters);
+        disconnects = Counter.builder("fairbuzz.transport.disconnects")
+                .description("Connections with other nodes that broke or could not be opened")
+                .tags(tags)
+                .register(meters);
+        Gauge.builder("fairbuzz.transport.connections", connectionCount::get)
+                .description("Open connections with other nodes")
+                .tags(tags)
+                .register(meters);
         eventLoop = new MultiThreadIoEventLoopGroup(
                         1, new DefaultThreadFactory("transport-" + trafficClass, true), EpollIoHandler.newFactory())
                 .next();
@@ -185,14 +205,19 @@ final class TransportLoop {
         connectionCount.set(outboundConnections.size() + inboundConnections.size());
     }
 
-    /** Fails pending requests, closes every connection and waits for the thread to end. */
-    void close() {
-        closed = true;
+    /** Thread-safe. */
+    void closeConnections(String reason) {
         execute(() -> {
-            IOException cause = new IOException("the transport is closed");
+            IOException cause = new IOException(reason);
             List.copyOf(outboundConnections.values()).forEach(connection -> connection.close(cause));
             List.copyOf(inboundConnections).forEach(connection -> connection.close(cause));
         });
+    }
+
+    /** Fails pending requests, closes every connection and waits for the thread to end. */
+    void close() {
+        closed = true;
+        closeConnections("the transport is closed");
         eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
     }
 }

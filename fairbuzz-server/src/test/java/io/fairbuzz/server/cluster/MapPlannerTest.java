@@ -212,8 +212,8 @@ class MapPlannerTest {
         PlannerFixture cluster = PlannerFixture.formCluster(3);
         Member duplicate = new Member("n2", "http://other", new HostPort("other", 1), "other", "z0", true, false);
 
-        assertThatThrownBy(() -> cluster.planner.recordHeartbeat(
-                        cluster.map, new Heartbeat(duplicate, "", 0, false, 0, List.of())))
+        assertThatThrownBy(() ->
+                        cluster.planner.recordHeartbeat(cluster.map, new Heartbeat(duplicate, 0, false, 0, List.of())))
                 .hasMessage("node.id=n2 is in use by the running node at n2:1");
     }
 

@@ -116,8 +116,7 @@ final class PlannerFixture {
             }
         }
         runningNodes.forEach((nodeId, member) -> planner.recordHeartbeat(
-                map,
-                new Heartbeat(member, map.clusterId, map.version, true, 0, reports.getOrDefault(nodeId, List.of()))));
+                map, new Heartbeat(member, map.version, true, 0, reports.getOrDefault(nodeId, List.of()))));
     }
 
     private void checkInvariants() {

@@ -17,6 +17,9 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
     volatile long leaderTerm;
     volatile boolean loadedSnapshot;
 
+    /** Simulates a defect of one replica. */
+    volatile String ignoredEntry = "";
+
     synchronized List<String> getEntries() {
         return List.copyOf(entries);
     }
@@ -27,7 +30,14 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
         if (entry.equals(FAILING_ENTRY)) {
             throw new IllegalStateException(entry);
         }
-        entries.add(entry);
+        if (!entry.equals(ignoredEntry)) {
+            entries.add(entry);
+        }
+    }
+
+    @Override
+    public synchronized CompletableFuture<Long> readStateDigest() {
+        return CompletableFuture.completedFuture((long) entries.size());
     }
 
     @Override

@@ -174,7 +174,7 @@ class NettyNodeTransportTest {
         assertThat(awaitFailure(sendRequest("other", MessageType.CONTROL)))
                 .hasMessageContaining("certificate of nodeId=server");
         assertThat(awaitFailure(sendRequest("foreign", MessageType.CONTROL)))
-                .hasMessageContaining("SSLHandshakeException");
+                .hasMessageContaining("not issued by this node's ca.crt");
     }
 
     @ParameterizedTest
@@ -191,8 +191,13 @@ class NettyNodeTransportTest {
                     keys.resolve("node.crt").toFile(), keys.resolve("node.key").toFile());
         }
         Connector connector = new Connector(builder.build(), addresses::get, null);
-        TransportLoop loop =
-                new TransportLoop(false, connector, new HandlerRegistry(), TIMEOUT, new SimpleMeterRegistry());
+        TransportLoop loop = new TransportLoop(
+                false,
+                connector,
+                new Handshaker(ProtocolVersions.SUPPORTED),
+                new HandlerRegistry(),
+                TIMEOUT,
+                new SimpleMeterRegistry());
         CompletableFuture<byte[]> response = new CompletableFuture<>();
 
         loop.sendRequest(
@@ -254,8 +259,13 @@ class NettyNodeTransportTest {
     @Tag("slow")
     void keepsAConnectionDuringALongRequestAndClosesItSilentlyWhenIdle() throws Exception {
         MeterRegistry meters = new SimpleMeterRegistry();
-        NodeTransport transport =
-                new NettyNodeTransport(AUTHORITY.issue("idle"), addresses::get, null, meters, Duration.ofSeconds(1));
+        NodeTransport transport = new NettyNodeTransport(
+                AUTHORITY.issue("idle"),
+                addresses::get,
+                null,
+                meters,
+                Duration.ofSeconds(1),
+                ProtocolVersions.SUPPORTED);
         transports.add(transport);
         transport.addDisconnectListener(disconnects::add);
         server.registerRequestHandler(

@@ -1,0 +1,72 @@
+package io.fairbuzz.server.replication;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import io.fairbuzz.server.storage.ChecksummedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BiConsumer;
+
+/** A replica's term and vote, with the checksum that the library's own file lacks. Any I/O error is fatal. */
+final class VoteStorage implements RaftMetaStorage {
+    /** {@code votedFor} is in the syntax of {@link PeerId}. */
+    record Vote(long term, String votedFor) {}
+
+    private final Path file;
+    private final BiConsumer<String, Throwable> onFatalError;
+    private long term;
+    private PeerId votedFor = PeerId.emptyPeer();
+
+    VoteStorage(Path file, BiConsumer<String, Throwable> onFatalError) throws IOException {
+        this.file = file;
+        this.onFatalError = onFatalError;
+        if (Files.exists(file)) {
+            Vote vote = ChecksummedFile.readJson(file, Vote.class);
+            term = vote.term();
+            votedFor.parse(vote.votedFor());
+        }
+    }
+
+    @Override
+    public boolean init(RaftMetaStorageOptions options) {
+        return true;
+    }
+
+    @Override
+    public void shutdown() {}
+
+    @Override
+    public long getTerm() {
+        return term;
+    }
+
+    @Override
+    public PeerId getVotedFor() {
+        return votedFor;
+    }
+
+    @Override
+    public boolean setTerm(long newTerm) {
+        return setTermAndVotedFor(newTerm, votedFor);
+    }
+
+    @Override
+    public boolean setVotedFor(PeerId candidate) {
+        return setTermAndVotedFor(term, candidate);
+    }
+
+    @Override
+    public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
+        try {
+            ChecksummedFile.writeJson(file, new Vote(newTerm, candidate.toString()));
+        } catch (IOException e) {
+            onFatalError.accept("cannot write " + file, e);
+            return false;
+        }
+        term = newTerm;
+        votedFor = candidate;
+        return true;
+    }
+}

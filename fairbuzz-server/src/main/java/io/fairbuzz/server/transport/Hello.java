@@ -1,0 +1,54 @@
+package io.fairbuzz.server.transport;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.server.transport.TransportException.Reason;
+import java.net.ProtocolException;
+
+/**
+ * What each end of a connection states first. The frame's {@code code} is the highest protocol version. Its payload is
+ * the lowest version and the cluster ID; any further bytes are ignored.
+ *
+ * @param clusterId empty for an operator's command, and for a node that has not joined a cluster yet
+ */
+record Hello(ProtocolVersions versions, String clusterId) {
+    /** Release 0.1.0 sends no payload, and takes any reply for an acceptance. */
+    static final Hello VERSION_1 = new Hello(new ProtocolVersions(1, 1), "");
+
+    static Hello decode(Frame frame) throws ProtocolException {
+        if (frame.kind() != Frame.HELLO && frame.kind() != Frame.HELLO_BULK) {
+            throw new ProtocolException("expected a hello, got frame kind=" + frame.kind());
+        }
+        if (frame.payload().length == 0) {
+            return VERSION_1;
+        }
+        BinaryReader reader = new BinaryReader(frame.payload());
+        return new Hello(new ProtocolVersions(reader.readByte(), frame.code()), reader.readString());
+    }
+
+    Frame toFrame(int kind, long streamId) {
+        return new Frame(
+                kind,
+                versions.max(),
+                streamId,
+                new BinaryWriter()
+                        .writeByte(versions.min())
+                        .writeString(clusterId)
+                        .toByteArray());
+    }
+
+    /** Returns the connection's protocol version, or throws a {@link TransportException}. Both ends get the same result. */
+    int negotiateVersion(String peerNodeId, Hello peer) {
+        if (!clusterId.isEmpty() && !peer.clusterId.isEmpty() && !clusterId.equals(peer.clusterId)) {
+            throw new TransportException(
+                    Reason.OTHER_CLUSTER,
+                    "the data directory of node %s belongs to cluster %s, but this node's belongs to cluster %s"
+                            .formatted(peerNodeId, peer.clusterId, clusterId));
+        }
+        return versions.negotiateVersion(peer.versions)
+                .orElseThrow(() -> new TransportException(
+                        Reason.NOT_DELIVERED,
+                        "node %s supports %s, but this node supports %s; see the upgrade steps in CHANGELOG.md"
+                                .formatted(peerNodeId, peer.versions, versions)));
+    }
+}
