@@ -2,66 +2,81 @@ package io.fairbuzz.cli.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.cli.Main;
+import io.fairbuzz.cli.backup.BackupFile;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
-import io.fairbuzz.client.host.HostClient;
-import io.fairbuzz.client.host.HostClientOptions;
-import io.fairbuzz.protocol.host.HostJson;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens a data directory that release 0.1.0 left after SIGKILL: a snapshot, log entries after it and an open question.
- * Never regenerate it. A release that changes the format must migrate this directory.
+ * Opens what each release stored: a snapshot, log entries after it, open questions and a backup. Never regenerate the
+ * fixture of a published release: a change of the format must migrate it. tools/stored-fixture/create.mjs writes a new one.
  */
+@Timeout(120)
 class StoredFormatIT {
-    static final Path FIXTURE = Path.of("src/test/resources/stored-format-1");
-
     @TempDir
     Path directory;
 
+    static List<StoredFixture> listReleases() {
+        return List.of(new StoredFixture("release-0.1.0"));
+    }
+
     @Test
     void formatOneServesTheSameBytesAndResumesItsOpenQuestion() throws Exception {
-        LocalCluster.initializeDirectory(directory, 1, Map.of());
-        Path nodeDirectory = Files.createDirectories(directory.resolve("n1"));
-        assertThat(new ProcessBuilder(
-                                "tar",
-                                "-xzf",
-                                FIXTURE.resolve("data.tar.gz").toString(),
-                                "-C",
-                                nodeDirectory.toString())
-                        .start()
-                        .waitFor())
-                .isZero();
-        var expectedResponses =
-                HostJson.MAPPER.readTree(FIXTURE.resolve("responses.json").toFile());
-        assertThat(expectedResponses).hasSize(25);
+        StoredFixture fixture = new StoredFixture("stored-format-1");
+        fixture.extractCluster(directory);
 
         try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1));
-                var client = new HostClient(HostClientOptions.of(
-                        List.of(URI.create(
-                                cluster.getManifest().nodes().getFirst().httpUrl())),
-                        cluster.getManifest().apiKey()))) {
-            for (var expected : expectedResponses.properties()) {
-                byte[] body = client.sendWithRetry("GET", expected.getKey(), null)
-                        .join()
-                        .body();
-                assertThat(new String(body, StandardCharsets.UTF_8))
-                        .as(expected.getKey())
-                        .isEqualTo(expected.getValue().asText());
-            }
-            String roomId = expectedResponses.fieldNames().next().split("/", -1)[3];
-            assertThat(client.awaitRuling(roomId, 3).get(60, TimeUnit.SECONDS).ranking())
+                var client = StoredFixture.connectClient(cluster)) {
+            fixture.assertSameResponses(client);
+            assertThat(client.awaitRuling(fixture.listRoomIds().getFirst(), 3)
+                            .get()
+                            .ranking())
                     .extracting(entry -> entry.playerId())
                     .startsWith("zoë 🎉")
                     .containsExactlyInAnyOrder("zoë 🎉", "<b>\"x\"", "tied");
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReleases")
+    void dataDirectoryServesTheSameBytesAndRulesItsOpenQuestionsWithTheirFlags(StoredFixture fixture) throws Exception {
+        fixture.extractCluster(directory);
+
+        try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1));
+                var client = StoredFixture.connectClient(cluster)) {
+            fixture.assertSameResponses(client);
+            assertThat(fixture.listRoomIds()).hasSize(2);
+            for (String roomId : fixture.listRoomIds()) {
+                var ranking = client.awaitRuling(roomId, 6).get().ranking();
+                assertThat(ranking)
+                        .extracting(entry -> entry.playerId())
+                        .startsWith("zoë 🎉", "understated")
+                        .hasSize(4);
+                assertThat(ranking.get(0).flags()).isEmpty();
+                assertThat(ranking.get(1).flags()).containsExactly("unexplained_delay");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listReleases")
+    void backupServesTheSameBytes(StoredFixture fixture) throws Exception {
+        Path backup = fixture.getFile("backup.zip");
+        LocalCluster.initializeDirectory(directory, 1, BackupFile.readClusterSettings(backup));
+
+        try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1));
+                var client = StoredFixture.connectClient(cluster)) {
+            assertThat(Main.createCommandLine()
+                            .execute("restore", "--cluster=" + cluster.getManifestFile(), "--backup=" + backup))
+                    .isZero();
+            fixture.assertSameResponses(client);
         }
     }
 }

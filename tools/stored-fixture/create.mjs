@@ -1,0 +1,148 @@
+#!/usr/bin/env -S node --experimental-websocket --no-warnings
+// @ts-check
+// Writes a fixture for StoredFormatIT: data.tar.gz, backup.zip and responses.json.
+// Usage: tools/stored-fixture/create.mjs FAIRBUZZ_BIN OUTPUT_DIRECTORY [BASE_PORT]
+// One game ends up in a snapshot and a second one only in the log. Each has an open question when the node is killed.
+import assert from 'node:assert/strict';
+import { execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import fs from 'node:fs';
+import os from 'node:os';
+import path from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+
+const PLAYER_IDS = ['zoë 🎉', '<b>"x"', 'tied', 'understated', 'refused', 'late'];
+/** A ranking with this many more players fills two stored pages. */
+const EXTRA_PLAYER_COUNT = 130;
+const OPEN_QUESTION = 6;
+
+const [fairbuzz, outputDirectory, basePort = '0'] = process.argv.slice(2);
+assert(outputDirectory, 'usage: create.mjs FAIRBUZZ_BIN OUTPUT_DIRECTORY [BASE_PORT]');
+const clusterDirectory = fs.mkdtempSync(path.join(os.tmpdir(), 'stored-fixture-'));
+const manifestFile = path.join(clusterDirectory, 'cluster.json');
+const nodeDirectory = path.join(clusterDirectory, 'n1');
+const readManifest = () => JSON.parse(fs.readFileSync(manifestFile, 'utf8'));
+
+/** @template T @param {() => T} findValue @returns {Promise<NonNullable<T>>} */
+async function waitUntil(findValue) {
+  for (const deadline = performance.now() + 60_000; performance.now() < deadline; await sleep(5)) {
+    const value = findValue();
+    if (value) return value;
+  }
+  throw new Error(`timeout waiting for ${findValue}`);
+}
+
+/** Returns the response's text. @param {string} method @param {string} route @param {object} [body] */
+async function callApi(method, route, body) {
+  const { api_key: apiKey, nodes } = readManifest();
+  const headers = { authorization: `Bearer ${apiKey}` };
+  const response = await fetch(nodes[0].http_url + route, { method, headers, body: JSON.stringify(body) });
+  const text = await response.text();
+  assert(response.ok && response.status !== 202, `${method} ${route}: ${response.status} ${text}`);
+  return text;
+}
+
+async function createRoom() {
+  return `/v1/rooms/${JSON.parse(await callApi('POST', '/v1/rooms', {})).room_id}`;
+}
+
+/** @param {{token: string, endpoints: string[]}} grant */
+async function joinRoom({ token, endpoints }) {
+  const socket = new WebSocket(endpoints[0]);
+  /** @type {{type: string, question?: number, stamp?: string}[]} */
+  const frames = [];
+  const sendFrame = (/** @type {object} */ frame) => socket.send(JSON.stringify(frame));
+  /** @param {RegExp} type @param {number} [question] */
+  const waitForFrame = (type, question) =>
+    waitUntil(() => frames.find((frame) => type.test(frame.type) && frame.question === question));
+  socket.onopen = () => sendFrame({ type: 'join', token, session_id: 'fixture-session' });
+  socket.onmessage = ({ data }) => {
+    const frame = JSON.parse(data);
+    frames.push(frame);
+    if (frame.type === 'ping') sendFrame({ type: 'pong', id: frame.id });
+  };
+  await waitForFrame(/welcome/);
+  return {
+    leaveRoom: () => socket.close(1000),
+    /** @param {number} question */
+    async sendPass(question) {
+      await waitForFrame(/prompt/, question);
+      sendFrame({ type: 'pass', question });
+    },
+    /** Reports `reactionMs`, but answers after `delayMs`. @param {number} question @param {number} reactionMs */
+    async sendAnswer(question, reactionMs, { choice = 'ä', delayMs = reactionMs } = {}) {
+      const { stamp } = await waitForFrame(/prompt/, question);
+      await sleep(delayMs);
+      sendFrame({ type: 'answer', question, stamp, reaction_us: reactionMs * 1000, choice });
+      await waitForFrame(/receipt|refusal/, question);
+    },
+  };
+}
+
+/** Returns the routes of the closed questions' rulings and evidence. */
+async function playGame() {
+  const room = await createRoom();
+  const extraIds = Array.from({ length: EXTRA_PLAYER_COUNT }, (_, index) => `extra-${index}`);
+  const { tokens } = JSON.parse(await callApi('POST', `${room}/tokens`, { player_ids: [...PLAYER_IDS, ...extraIds] }));
+  const [fastest, wrong, tied, understated, refused, late, ...extraPlayers] = await Promise.all(tokens.map(joinRoom));
+  const routes = [];
+  for (let question = 1; question <= OPEN_QUESTION; question++) {
+    const route = `${room}/questions/${question}`;
+    await callApi('PUT', route, {
+      prompt: { text: `Question ${question}` },
+      correct_choices: ['ä'],
+      answer_window_ms: question === OPEN_QUESTION ? 120_000 : 1500,
+      ...(question === 3 && { close_after: { answer_count: 1, trailing_ms: 10 }, excluded_players: ['refused'] }),
+    });
+    await Promise.all([
+      fastest.sendAnswer(question, 120),
+      wrong.sendAnswer(question, 200, { choice: 'b' }),
+      tied.sendAnswer(question, 200),
+      understated.sendAnswer(question, 125, { delayMs: 1100 }),
+      refused.sendAnswer(question, 20),
+      question === 2 ? late.sendAnswer(question, 110, { delayMs: 5500 }) : question < OPEN_QUESTION && late.sendPass(question),
+      ...extraPlayers.map((player, index) => player.sendAnswer(question, 300 + index)),
+    ]);
+    if (question === OPEN_QUESTION) break;
+    await callApi('GET', `${route}/ruling?wait_ms=30000`);
+    const playerIds = [...PLAYER_IDS, extraIds[EXTRA_PLAYER_COUNT - 1]];
+    routes.push(`${route}/ruling`, ...playerIds.map((playerId) => `${route}/answers/${encodeURIComponent(playerId)}`));
+    for (const player of extraPlayers.splice(0)) player.leaveRoom();
+    await sleep(200);
+  }
+  return routes;
+}
+
+async function fillLogUntilSnapshot() {
+  const room = await createRoom();
+  const snapshots = path.join(nodeDirectory, 'data/shards/shard-0/raft/snapshots');
+  for (let question = 1; !fs.readdirSync(snapshots).some((name) => name.startsWith('snapshot_')); question++) {
+    await callApi('PUT', `${room}/questions/${question}`, { prompt: 'a'.repeat(16_000) });
+    await callApi('GET', `${room}/questions/${question}/ruling?wait_ms=30000`);
+  }
+}
+
+const launcherArguments = ['--nodes', '1', '--data-dir', clusterDirectory, '--base-port', basePort];
+const launcher = spawn(fairbuzz, ['cluster', 'start', ...launcherArguments, '--set', 'node.warm_up_ms=0'], {
+  stdio: 'inherit',
+});
+const launcherExit = once(launcher, 'exit');
+try {
+  await waitUntil(() => fs.existsSync(manifestFile));
+  const routes = await playGame();
+  await fillLogUntilSnapshot();
+  routes.push(...(await playGame()));
+  const responses = await Promise.all(routes.map(async (route) => [route, await callApi('GET', route)]));
+  const backupFile = path.join(clusterDirectory, 'backup.zip');
+  execFileSync(fairbuzz, ['backup', '--cluster', manifestFile, '--output', backupFile]);
+  process.kill(readManifest().nodes[0].pid, 'SIGKILL');
+
+  fs.mkdirSync(outputDirectory, { recursive: true });
+  fs.copyFileSync(backupFile, path.join(outputDirectory, 'backup.zip'));
+  fs.writeFileSync(path.join(outputDirectory, 'responses.json'), `${JSON.stringify(Object.fromEntries(responses), null, 1)}\n`);
+  execFileSync('tar', ['-czf', path.join(outputDirectory, 'data.tar.gz'), '--exclude=store', '-C', nodeDirectory, 'data']);
+} finally {
+  launcher.kill();
+  await launcherExit;
+  fs.rmSync(clusterDirectory, { recursive: true });
+}
