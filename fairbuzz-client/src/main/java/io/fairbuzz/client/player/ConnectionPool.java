@@ -80,6 +80,11 @@ final class ConnectionPool implements SessionConnection.Owner {
         return stopped;
     }
 
+    boolean isConnected() {
+        return hasConnection(
+                connection -> connection.isWelcomed && scheduler.getTimeMicros() < connection.overdueMicros);
+    }
+
     void setStandbyMode(StandbyMode mode) {
         standbyMode = mode;
     }

@@ -141,6 +141,11 @@ public final class PlayerSession {
         connections.halt();
     }
 
+    /** Returns whether a connection has joined and has no overdue frame. */
+    public boolean isConnected() {
+        return connections.isConnected();
+    }
+
     /** Returns the endpoint of the newest connection that has joined, or null if there is none. */
     public @Nullable String getCurrentEndpoint() {
         return connections.getCurrentEndpoint();

@@ -107,6 +107,7 @@ class PlayerSessionTest implements PlayerListener {
     void answersOnTheOldConnectionDuringAMoveAndResendsOnTheNewOne() {
         environment.advanceMillis(100);
         first.listener.onMessage(new ServerMessage.Move(List.of("c")));
+        assertThat(session.isConnected()).isTrue();
         submitAnswer();
         assertThat(first.listSubmissions()).containsExactly(ANSWER);
         assertThat(environment.getLastConnection().completeJoin().listSubmissions())
@@ -119,6 +120,7 @@ class PlayerSessionTest implements PlayerListener {
         environment.localLagMicros = 1_000_000;
         environment.advanceMillis(4000);
         assertThat(environment.outputs).containsExactly("0 < dial c1 a", "4000 < dial c2 b");
+        assertThat(session.isConnected()).isFalse();
     }
 
     @ParameterizedTest
