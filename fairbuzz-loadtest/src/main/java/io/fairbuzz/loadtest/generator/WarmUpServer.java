@@ -115,7 +115,7 @@ final class WarmUpServer implements AutoCloseable {
             rooms.get(Integer.parseInt(roomId)).openQuestion(question);
             return new OpenedQuestion(roomId, question);
         }
-        return new RoomState(roomId, NODE_ID, List.of(NODE_ID), 0, 0, false, 0, 0, listEndpoints());
+        return new RoomState(roomId, NODE_ID, List.of(NODE_ID), 0, 0, false, 0, 0, listEndpoints(), null, null, false);
     }
 
     private void handleMessage(Channel channel, ClientMessage message) {
