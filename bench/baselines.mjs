@@ -5,8 +5,7 @@ import { writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 
-/** Equal to the interval of Fairbuzz's idle probes. */
-const PING_INTERVAL_MS = 2000;
+export const PING_INTERVAL_MS = 2000;
 const START_TIMEOUT_MS = 30_000;
 const HOST = '127.0.0.1';
 

@@ -5,6 +5,7 @@ import { existsSync } from 'node:fs';
 import { mkdir, open, readFile, rm, writeFile } from 'node:fs/promises';
 import { join, resolve } from 'node:path';
 import { parseArgs } from 'node:util';
+import { parsePositiveInteger } from './arguments.mjs';
 import { BASELINE_COMMANDS, startBaseline } from './baselines.mjs';
 import { formatTable } from './table.mjs';
 
@@ -24,12 +25,6 @@ function parseCpuList(list) {
     if (last < first) throw new Error(`CPU range "${range}" must be ascending`);
     return Array.from({ length: last - first + 1 }, (_, index) => first + index);
   });
-}
-
-/** @param {string} name @param {string} text @returns {number} */
-function parsePositiveInteger(name, text) {
-  if (!/^[1-9]\d*$/.test(text)) throw new Error(`--${name}=${text} must be a positive integer`);
-  return Number(text);
 }
 
 async function parseOptions() {

@@ -15,7 +15,7 @@
  */
 
 /** @type {(values: number[]) => number} */
-const computeSum = (values) => values.reduce((sum, value) => sum + value, 0);
+export const computeSum = (values) => values.reduce((sum, value) => sum + value, 0);
 
 /** @type {Record<string, (report: Report) => number>} */
 const METRICS = {
@@ -34,7 +34,7 @@ const METRICS = {
 };
 
 /** @param {number[]} values @returns {number} */
-function computeMedian(values) {
+export function computeMedian(values) {
   const sorted = values.toSorted((left, right) => left - right);
   return (sorted[(sorted.length - 1) >> 1] + sorted[sorted.length >> 1]) / 2;
 }

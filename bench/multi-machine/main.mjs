@@ -1,0 +1,87 @@
+// The command line of bench/machines.
+import { join, resolve } from 'node:path';
+import { parseArgs } from 'node:util';
+import { parsePositiveInteger } from '../arguments.mjs';
+import { mergeResults } from './merge.mjs';
+import { prepareRun, readPlan } from './plan.mjs';
+import { runHost } from './run.mjs';
+
+const USAGE = `usage:
+  bench/machines prepare DIR --workload FILE --servers HOST,... --generators HOST,... [options]
+    --system NAME            fairbuzz (default), c or socket.io
+    --tls                    Fairbuzz terminates client TLS
+    --processes N            server processes on each machine (default: 1 for Fairbuzz, otherwise 2)
+    --workers N              load workers on each generator machine (default 1)
+    --rounds N               replaces the workload's number of rounds
+    --kill ROUND:OFFSET_MS   sends SIGKILL to the nodes of the last server
+    --set KEY=VALUE          a node setting; repeatable
+    --worker-option OPTION   passed to each load worker; repeatable
+    --launcher PATH          the bin/fairbuzz of another checkout or release
+  bench/machines run DIR --host HOST --start-time UNIX_SECONDS --output DIR [--data-dir DIR] [--check-seconds N]
+  bench/machines merge DIR --output DIR`;
+
+/** @returns {Promise<number>} The exit code. */
+async function runCommand() {
+  const { values, positionals } = parseArgs({
+    allowPositionals: true,
+    options: {
+      workload: { type: 'string' },
+      servers: { type: 'string' },
+      generators: { type: 'string' },
+      system: { type: 'string', default: 'fairbuzz' },
+      tls: { type: 'boolean', default: false },
+      processes: { type: 'string' },
+      workers: { type: 'string', default: '1' },
+      rounds: { type: 'string' },
+      kill: { type: 'string' },
+      set: { type: 'string', multiple: true, default: [] },
+      'worker-option': { type: 'string', multiple: true, default: [] },
+      launcher: { type: 'string', default: join(import.meta.dirname, '../../bin/fairbuzz') },
+      host: { type: 'string' },
+      'start-time': { type: 'string' },
+      output: { type: 'string' },
+      'data-dir': { type: 'string' },
+      'check-seconds': { type: 'string', default: '30' },
+    },
+  });
+  const [command, directory] = positionals;
+  if (command === 'prepare' && directory && values.workload && values.servers && values.generators) {
+    if (values.kill && !/^\d+:\d+$/.test(values.kill)) throw new Error(`--kill=${values.kill} must be ROUND:OFFSET_MS`);
+    const [round, offsetMs] = (values.kill ?? '').split(':').map(Number);
+    await prepareRun(resolve(directory), values.workload, values.set, {
+      system: values.system,
+      servers: values.servers.split(','),
+      generators: values.generators.split(','),
+      tls: values.tls,
+      processCount: parsePositiveInteger('processes', values.processes ?? (values.system === 'fairbuzz' ? '1' : '2')),
+      workerCount: parsePositiveInteger('workers', values.workers),
+      workerOptions: values['worker-option'],
+      roundCount: values.rounds ? parsePositiveInteger('rounds', values.rounds) : null,
+      kill: values.kill ? { round, offsetMs } : null,
+      launcher: resolve(values.launcher),
+    });
+    return 0;
+  }
+  if (command === 'run' && directory && values.host && values['start-time'] && values.output) {
+    return runHost(await readPlan(resolve(directory)), {
+      host: values.host,
+      startSeconds: parsePositiveInteger('start-time', values['start-time']),
+      checkSeconds: parsePositiveInteger('check-seconds', values['check-seconds']),
+      outputDirectory: resolve(values.output),
+      dataDirectory: resolve(values['data-dir'] ?? directory),
+    });
+  }
+  if (command === 'merge' && directory && values.output) {
+    return mergeResults(await readPlan(resolve(directory)), resolve(values.output));
+  }
+  throw new Error(USAGE);
+}
+
+// process.exit runs the "exit" listeners that stop the child processes.
+for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(130));
+process.exit(
+  await runCommand().catch((error) => {
+    console.error(error.message);
+    return 2;
+  }),
+);
