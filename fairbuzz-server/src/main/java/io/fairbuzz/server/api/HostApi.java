@@ -3,6 +3,8 @@ package io.fairbuzz.server.api;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.cluster.ClusterAdmin;
 import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.memory.ConnectionBudget;
+import io.fairbuzz.server.memory.MemoryLimits;
 import io.fairbuzz.server.shard.ShardClient;
 import io.fairbuzz.server.transport.NodeTransport;
 import io.micrometer.core.instrument.Gauge;
@@ -16,18 +18,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** Everything that a node serves over HTTP, apart from the players' WebSocket. */
 public final class HostApi implements AutoCloseable {
     private static final int IDLE_TIMEOUT_SECONDS = 75;
-    private static final int MAX_QUEUED_TASK_COUNT = 16_384;
     private static final int MAX_WORKER_COUNT = 4;
 
     private final ExecutorService workers;
     private final List<Route> routes = new ArrayList<>();
-    private final Router router;
-    private final RequestDispatcher dispatcher;
+    private final HttpConnection.Services connectionServices;
 
     /** {@code isReady} answers {@code GET /readyz}; it is called on event loops. */
     public HostApi(
@@ -38,27 +39,49 @@ public final class HostApi implements AutoCloseable {
             ClientSecurity security,
             PrometheusMeterRegistry registry,
             BooleanSupplier isReady) {
+        this(shardClient, cluster, admin, transport, security, registry, isReady, MemoryLimits.DEFAULT);
+    }
+
+    HostApi(
+            ShardClient shardClient,
+            ClusterView cluster,
+            ClusterAdmin admin,
+            NodeTransport transport,
+            ClientSecurity security,
+            PrometheusMeterRegistry registry,
+            BooleanSupplier isReady,
+            MemoryLimits limits) {
         int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
+        // RequestDispatcher's limits bound the queue. Only a task that follows close() is discarded.
         workers = new ThreadPoolExecutor(
                 workerCount,
                 workerCount,
                 0,
                 TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(MAX_QUEUED_TASK_COUNT),
-                Thread.ofPlatform().name("api-worker-", 0).daemon().factory());
-        ShardCalls shards = new ShardCalls(shardClient, cluster, admin);
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name("api-worker-", 0).daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        BulkScheduler bulkScheduler = new BulkScheduler(workers);
+        ShardCalls shards = new ShardCalls(new SchedulingShardClient(shardClient, bulkScheduler), cluster, admin);
         routes.addAll(new QuestionRoutes(shards, workers).getRoutes());
         routes.addAll(
                 new RoomRoutes(shards, cluster, new RoomPlacer(cluster, transport), security, workers).getRoutes());
         routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
-        routes.addAll(new OperatorRoutes(admin, registry, isReady, workers).getRoutes());
+        routes.addAll(new OperatorRoutes(transport.getLocalNodeId(), admin, registry, isReady, workers).getRoutes());
         routes.addAll(new BackupRoutes(shards).getRoutes());
         routes.addAll(new PageRoutes(workers).getRoutes());
-        Gauge.builder("fairbuzz.ready", () -> isReady.getAsBoolean() ? 1 : 0).register(registry);
-        Gauge.builder("fairbuzz.reload.failed", () -> security.hasReloadFailure() ? 1 : 0)
+        Gauge.builder("fairbuzz.ready", () -> isReady.getAsBoolean() ? 1 : 0)
+                .description("1 if the node is ready, else 0")
                 .register(registry);
-        router = new Router(routes, security);
-        dispatcher = new RequestDispatcher(workers, registry);
+        Gauge.builder("fairbuzz.reload.failed", () -> security.hasReloadFailure() ? 1 : 0)
+                .description("1 if a changed key or certificate file is invalid, else 0")
+                .register(registry);
+        connectionServices = new HttpConnection.Services(
+                new Router(routes, security),
+                new RequestDispatcher(workers, bulkScheduler, registry),
+                new RequestBody.Budget(limits.requestBodyBytes(), new AtomicLong()),
+                new ConnectionBudget("anonymous_responses", limits.anonymousResponseBytes(), registry),
+                new ConnectionBudget("host_responses", limits.hostResponseBytes(), registry));
     }
 
     /** Appends the handlers of one connection to a {@code pipeline} that ends with an {@code HttpServerCodec}. */
@@ -66,7 +89,7 @@ public final class HostApi implements AutoCloseable {
         pipeline.addLast(
                 new FlushConsolidationHandler(FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
                 new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
-                new HttpConnection(router, dispatcher));
+                new HttpConnection(connectionServices));
     }
 
     List<Route> getRoutes() {

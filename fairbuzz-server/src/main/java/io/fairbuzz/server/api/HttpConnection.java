@@ -1,7 +1,8 @@
 package io.fairbuzz.server.api;
 
 import io.fairbuzz.protocol.host.HostLimits;
-import io.netty.buffer.ByteBufUtil;
+import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.memory.ConnectionBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -11,6 +12,7 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,9 +20,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,39 +34,67 @@ import org.slf4j.LoggerFactory;
  * <p>It replaces {@code HttpObjectAggregator}, which buffers a body before the credential is checked and writes its 413
  * out of order. The body of a rejected request is read and discarded, because closing a socket with unread data resets
  * it, and the client would lose the problem document.
+ *
+ * <p>While the socket is full, nothing is read or written. Unsent responses are charged to a node-wide budget. At the
+ * first valid API key, its {@link Access} is fired through the pipeline as a user event.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
     private static final long MAX_DISCARDED_BYTES = 64L << 20;
+    /** The heap of a response's headers and exchange. */
+    private static final int RESPONSE_OVERHEAD_BYTES = 1_024;
+
+    /** What all connections of a node share. */
+    record Services(
+            Router router,
+            RequestDispatcher dispatcher,
+            RequestBody.Budget requestBodies,
+            ConnectionBudget anonymousResponses,
+            ConnectionBudget hostResponses) {}
 
     private static final class Exchange {
+        final Cancellation cancellation = new Cancellation();
         boolean keepAlive;
+        boolean crossOrigin;
         long bodyByteCount;
-        /** Null unless the body is being collected. */
+        /** Null once the request is rejected or dispatched. */
         @Nullable
         ApiRequest request;
 
+        /** Null for a public route, whose body is discarded, and once released. */
+        @Nullable
+        RequestBody body;
+
         @Nullable
         FullHttpResponse response;
+
+        void releaseBody() {
+            if (body != null) {
+                body.release();
+                body = null;
+            }
+        }
     }
 
-    private final Router router;
-    private final RequestDispatcher dispatcher;
+    private final Services services;
     private final Queue<Exchange> unansweredExchanges = new ArrayDeque<>();
-    private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+    private ConnectionBudget responseBudget;
+    private long unsentBytes;
     private @Nullable Exchange receivingExchange;
     /** The write of the response after which the connection closes. */
     private @Nullable ChannelFuture finalWrite;
 
-    HttpConnection(Router router, RequestDispatcher dispatcher) {
-        this.router = router;
-        this.dispatcher = dispatcher;
+    private boolean removed;
+
+    HttpConnection(Services services) {
+        this.services = services;
+        this.responseBudget = services.anonymousResponses();
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
         if (message.decoderResult().isFailure()) {
-            rejectMalformedMessage(message.decoderResult().cause());
+            rejectMalformedMessage(context, message.decoderResult().cause());
         } else {
             if (message instanceof HttpRequest head && finalWrite == null) {
                 receiveHead(context, head);
@@ -79,15 +109,38 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         context.channel().config().setAutoRead(context.channel().isWritable());
+        // This event can occur inside a write.
+        context.executor().execute(() -> writeResponses(context));
     }
 
-    /** The idle event counts from the last response, so it also ends a body that arrives too slowly. */
+    /** The idle event counts from the last completed write, so it also ends a stalled body or response. */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent
-                && (unansweredExchanges.isEmpty() || unansweredExchanges.peek() == receivingExchange)) {
+                && (unansweredExchanges.isEmpty()
+                        || unansweredExchanges.peek() == receivingExchange
+                        || !context.channel().isWritable())) {
             context.close();
         }
+    }
+
+    /** Called after a close, and at an upgrade to a WebSocket. */
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        removed = true;
+        responseBudget.setUsage(context.channel(), 0);
+        if (unsentBytes > 0 || !unansweredExchanges.isEmpty()) {
+            context.close();
+        }
+        if (receivingExchange != null) {
+            receivingExchange.releaseBody();
+        }
+        for (Exchange exchange : unansweredExchanges) {
+            if (exchange.response == null) {
+                services.dispatcher().cancelRequest(exchange.cancellation);
+            }
+        }
+        unansweredExchanges.clear();
     }
 
     @Override
@@ -105,14 +158,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void receiveHead(ChannelHandlerContext context, HttpRequest head) {
         Exchange exchange = addExchange();
         exchange.keepAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
+        exchange.crossOrigin = head.headers().contains(HttpHeaderNames.ORIGIN);
         receivingExchange = exchange;
         try {
-            exchange.request = router.resolveRequest(head);
-            if (HttpUtil.getContentLength(head, 0L) > HostLimits.MAX_BODY_BYTES) {
+            ApiRequest request = services.router().resolveRequest(head, authenticateRequest(context, head));
+            long declaredBytes = HttpUtil.getContentLength(head, 0L);
+            if (declaredBytes > HostLimits.MAX_BODY_BYTES) {
                 throw createBodySizeError();
             }
+            exchange.request = request;
+            if (request.route().access() != Access.PUBLIC) {
+                exchange.body = new RequestBody(services.requestBodies(), declaredBytes);
+            }
         } catch (ApiException rejection) {
-            rejectExchange(exchange, rejection);
+            rejectExchange(context, exchange, rejection);
         }
         if (HttpUtil.is100ContinueExpected(head)) {
             if (exchange.request == null) {
@@ -124,37 +183,67 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private void receiveContent(ChannelHandlerContext context, Exchange exchange, HttpContent content) {
-        exchange.bodyByteCount += content.content().readableBytes();
-        if (exchange.request != null && exchange.bodyByteCount > HostLimits.MAX_BODY_BYTES) {
-            rejectExchange(exchange, createBodySizeError());
+    private Access authenticateRequest(ChannelHandlerContext context, HttpRequest head) {
+        Access granted = services.router().getAccess(head);
+        if (granted != Access.PUBLIC && responseBudget != services.hostResponses()) {
+            responseBudget.setUsage(context.channel(), 0);
+            responseBudget = services.hostResponses();
+            context.pipeline().fireUserEventTriggered(granted);
         }
-        ApiRequest request = exchange.request;
-        if (request != null) {
-            body.writeBytes(ByteBufUtil.getBytes(content.content()));
-        } else if (exchange.bodyByteCount > MAX_DISCARDED_BYTES) {
-            context.close();
-        }
-        if (!(content instanceof LastHttpContent)) {
-            return;
-        }
-        if (request != null) {
-            dispatcher.dispatchRequest(
-                    request.withBody(body.toByteArray()),
-                    response -> context.executor().execute(() -> {
-                        exchange.response = response;
-                        writeResponses(context);
-                    }));
-        }
-        exchange.request = null;
-        receivingExchange = null;
-        body = new ByteArrayOutputStream(0);
+        return granted;
     }
 
-    private void rejectMalformedMessage(Throwable cause) {
+    private void receiveContent(ChannelHandlerContext context, Exchange exchange, HttpContent content) {
+        exchange.bodyByteCount += content.content().readableBytes();
+        try {
+            if (exchange.request != null && exchange.bodyByteCount > HostLimits.MAX_BODY_BYTES) {
+                throw createBodySizeError();
+            }
+            if (exchange.body != null) {
+                exchange.body.appendChunk(content.content());
+            }
+        } catch (ApiException rejection) {
+            rejectExchange(context, exchange, rejection);
+        }
+        if (exchange.bodyByteCount > MAX_DISCARDED_BYTES) {
+            context.close();
+        }
+        if (content instanceof LastHttpContent) {
+            receivingExchange = null;
+            dispatchExchange(context, exchange);
+        }
+    }
+
+    private void dispatchExchange(ChannelHandlerContext context, Exchange exchange) {
+        ApiRequest request = exchange.request;
+        if (request == null) {
+            return;
+        }
+        exchange.request = null;
+        Consumer<FullHttpResponse> respond = response -> {
+            setResponse(context, exchange, response);
+            writeResponses(context);
+        };
+        services.dispatcher()
+                .dispatchRequest(
+                        exchange.body == null ? request : request.withBody(exchange.body.takeBytes()),
+                        exchange.cancellation,
+                        response -> {
+                            // A health checker may half-close after its request, which closes the channel before a task
+                            // runs.
+                            if (context.executor().inEventLoop()) {
+                                respond.accept(response);
+                            } else {
+                                context.executor().execute(() -> respond.accept(response));
+                            }
+                        });
+    }
+
+    private void rejectMalformedMessage(ChannelHandlerContext context, Throwable cause) {
         Exchange exchange = receivingExchange == null ? addExchange() : receivingExchange;
         ErrorCode code = cause instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_REQUEST;
         rejectExchange(
+                context,
                 exchange,
                 new ApiException(
                         code,
@@ -162,9 +251,26 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         abandonInput(exchange);
     }
 
-    private void rejectExchange(Exchange exchange, ApiException rejection) {
+    private void rejectExchange(ChannelHandlerContext context, Exchange exchange, ApiException rejection) {
         exchange.request = null;
-        exchange.response = dispatcher.rejectRequest(rejection);
+        setResponse(context, exchange, services.dispatcher().rejectRequest(rejection));
+    }
+
+    private void setResponse(ChannelHandlerContext context, Exchange exchange, FullHttpResponse response) {
+        exchange.releaseBody();
+        exchange.response = response;
+        addUnsentBytes(context, estimateSize(response));
+    }
+
+    private void addUnsentBytes(ChannelHandlerContext context, long byteCount) {
+        unsentBytes += byteCount;
+        if (!removed) {
+            responseBudget.setUsage(context.channel(), unsentBytes);
+        }
+    }
+
+    private static int estimateSize(FullHttpResponse response) {
+        return RESPONSE_OVERHEAD_BYTES + response.content().readableBytes();
     }
 
     /** The end of this request cannot be located in the stream, so the connection closes after its response. */
@@ -175,12 +281,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void writeResponses(ChannelHandlerContext context) {
         for (Exchange next = unansweredExchanges.peek();
-                next != null && next.response != null && finalWrite == null;
+                next != null
+                        && next.response != null
+                        && finalWrite == null
+                        && context.channel().isWritable();
                 next = unansweredExchanges.peek()) {
             FullHttpResponse response = next.response;
             unansweredExchanges.remove();
             HttpUtil.setKeepAlive(response, next.keepAlive);
-            ChannelFuture write = context.writeAndFlush(response);
+            if (next.crossOrigin) {
+                CrossOrigin.allowEveryOrigin(response);
+            }
+            int byteCount = estimateSize(response);
+            ChannelFuture write = context.writeAndFlush(response).addListener(_ -> addUnsentBytes(context, -byteCount));
             finalWrite = next.keepAlive ? null : write;
         }
         if (finalWrite != null && receivingExchange == null) {

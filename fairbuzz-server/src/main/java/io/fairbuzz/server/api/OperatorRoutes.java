@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
-import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,12 +25,19 @@ final class OperatorRoutes {
     private static final String DRAIN_PATH = "/v1/cluster/nodes/{node_id}/drain";
     private static final String METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
+    private final String nodeId;
     private final ClusterAdmin admin;
     private final PrometheusMeterRegistry registry;
     private final BooleanSupplier isReady;
     private final Executor workers;
 
-    OperatorRoutes(ClusterAdmin admin, PrometheusMeterRegistry registry, BooleanSupplier isReady, Executor workers) {
+    OperatorRoutes(
+            String nodeId,
+            ClusterAdmin admin,
+            PrometheusMeterRegistry registry,
+            BooleanSupplier isReady,
+            Executor workers) {
+        this.nodeId = nodeId;
         this.admin = admin;
         this.registry = registry;
         this.isReady = isReady;
@@ -40,8 +46,8 @@ final class OperatorRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.GET, "/healthz", Access.PUBLIC, _ -> reportHealth(true)),
-                new Route(HttpMethod.GET, "/readyz", Access.PUBLIC, _ -> reportHealth(isReady.getAsBoolean())),
+                new Route(HttpMethod.GET, "/healthz", Access.PUBLIC, new HealthCheck(nodeId, () -> true)),
+                new Route(HttpMethod.GET, "/readyz", Access.PUBLIC, new HealthCheck(nodeId, isReady)),
                 new Route(
                         HttpMethod.GET,
                         "/metrics",
@@ -50,14 +56,6 @@ final class OperatorRoutes {
                 new Route(HttpMethod.GET, "/v1/cluster", Access.READ, _ -> getClusterStatus()),
                 new Route(HttpMethod.PUT, DRAIN_PATH, Access.WRITE, request -> setDraining(request, true)),
                 new Route(HttpMethod.DELETE, DRAIN_PATH, Access.WRITE, request -> setDraining(request, false)));
-    }
-
-    private static CompletableFuture<FullHttpResponse> reportHealth(boolean isHealthy) {
-        if (!isHealthy) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE, "this node is not ready: it is starting, recovering or stopping");
-        }
-        return CompletableFuture.completedFuture(Responses.createJson(HttpResponseStatus.OK, Map.of("status", "ok")));
     }
 
     private FullHttpResponse scrapeMetrics() {

@@ -1,88 +1,140 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.memory.MemoryLimits;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs route handlers under a node-wide admission limit, and turns every failure into a problem document. Thread-safe. */
+/**
+ * Runs route handlers, and turns every failure into a problem document. Each class of request has its own node-wide
+ * limit, so that none can exclude another. Thread-safe.
+ */
 final class RequestDispatcher {
+    static final int MAX_LONG_POLL_COUNT = 20_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
-    private static final int MAX_ACTIVE_REQUEST_COUNT = 20_000;
     /** A larger body is parsed on a worker thread, because the event loop also timestamps players' answers. */
     private static final int MAX_INLINE_BODY_BYTES = 4_096;
 
     private record TimerKey(Route route, int status) {}
 
-    private final AtomicInteger activeRequestCount = new AtomicInteger();
+    private record RequestClass(String name, int limit, AtomicInteger activeCount) {}
+
     private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
     private final Executor workers;
+    private final BulkScheduler bulkScheduler;
     private final MeterRegistry registry;
+    private final RequestClass healthChecks;
+    private final RequestClass publicRequests;
+    private final RequestClass longPolls;
+    private final RequestClass hostRequests;
 
-    RequestDispatcher(Executor workers, MeterRegistry registry) {
+    RequestDispatcher(Executor workers, BulkScheduler bulkScheduler, MeterRegistry registry) {
         this.workers = workers;
+        this.bulkScheduler = bulkScheduler;
         this.registry = registry;
-        registry.gauge("fairbuzz.http.active.requests", activeRequestCount);
+        // Health checks complete on the calling thread, so they hold nothing.
+        healthChecks = createRequestClass("health", Integer.MAX_VALUE, registry);
+        publicRequests = createRequestClass("public", 5_000, registry);
+        longPolls = createRequestClass("long_poll", MAX_LONG_POLL_COUNT, registry);
+        hostRequests = createRequestClass("host", 20_000, registry);
     }
 
     /** Calls {@code callback} exactly once, on any thread. */
-    void dispatchRequest(ApiRequest request, Consumer<FullHttpResponse> callback) {
+    void dispatchRequest(ApiRequest request, Cancellation cancellation, Consumer<FullHttpResponse> callback) {
         long startNanos = System.nanoTime();
-        runHandler(request, activeRequestCount.incrementAndGet())
-                .exceptionally(RequestDispatcher::createErrorResponse)
-                .thenAccept(response -> {
-                    activeRequestCount.decrementAndGet();
-                    timers.computeIfAbsent(
-                                    new TimerKey(
-                                            request.route(), response.status().code()),
-                                    this::createTimer)
-                            .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-                    callback.accept(response);
-                });
+        RequestClass requestClass = classifyRequest(request);
+        CompletableFuture<FullHttpResponse> result = requestClass.activeCount().incrementAndGet() > requestClass.limit()
+                ? CompletableFuture.failedFuture(new ApiException(
+                        ErrorCode.OVERLOADED,
+                        "this node already has " + requestClass.limit() + " " + requestClass.name()
+                                + " requests in progress"))
+                : runHandler(request, cancellation);
+        result.whenComplete((success, failure) -> {
+            requestClass.activeCount().decrementAndGet();
+            FullHttpResponse response = failure == null ? success : createErrorResponse(failure);
+            if (failure == null || !(unwrapFailure(failure) instanceof CancellationException)) {
+                timers.computeIfAbsent(
+                                new TimerKey(request.route(), response.status().code()), this::createTimer)
+                        .record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            }
+            callback.accept(response);
+        });
+    }
+
+    /** Runs on a worker, because many clients may disconnect at once and each cancellation creates exceptions. */
+    void cancelRequest(Cancellation cancellation) {
+        workers.execute(cancellation::cancelFutures);
     }
 
     /** Returns the response to a request that reaches no handler. */
     FullHttpResponse rejectRequest(ApiException rejection) {
         FullHttpResponse response = rejection.toResponse();
-        registry.counter(
-                        "fairbuzz.http.rejections",
-                        "status",
-                        response.status().codeAsText().toString())
+        Counter.builder("fairbuzz.http.rejections")
+                .description("HTTP requests refused for their key, path or size")
+                .tag("status", response.status().codeAsText().toString())
+                .register(registry)
                 .increment();
         return response;
     }
 
-    private CompletableFuture<FullHttpResponse> runHandler(ApiRequest request, int requestCount) {
-        if (requestCount > MAX_ACTIVE_REQUEST_COUNT) {
-            return CompletableFuture.failedFuture(new ApiException(
-                    ErrorCode.OVERLOADED,
-                    "this node already has " + MAX_ACTIVE_REQUEST_COUNT + " requests in progress"));
+    private static RequestClass createRequestClass(String name, int limit, MeterRegistry registry) {
+        AtomicInteger activeCount = new AtomicInteger();
+        Gauge.builder("fairbuzz.http.active.requests", activeCount::get)
+                .description("HTTP requests in progress")
+                .tag("class", name)
+                .register(registry);
+        return new RequestClass(name, limit, activeCount);
+    }
+
+    private RequestClass classifyRequest(ApiRequest request) {
+        if (request.route().access() == Access.PUBLIC) {
+            return request.route().handler() instanceof HealthCheck ? healthChecks : publicRequests;
+        }
+        List<String> waitValues = request.queryParameters().get("wait_ms");
+        return waitValues == null || waitValues.contains("0") ? hostRequests : longPolls;
+    }
+
+    private CompletableFuture<FullHttpResponse> runHandler(ApiRequest request, Cancellation cancellation) {
+        Supplier<CompletableFuture<FullHttpResponse>> handler =
+                () -> cancellation.callAsCurrent(() -> request.route().handler().handleRequest(request));
+        if (request.body().length > MemoryLimits.LARGE_ITEM_BYTES) {
+            // The bulk work is the parsing, so the operation ends before the handler's future completes.
+            return bulkScheduler
+                    .submitOperation(
+                            request.pathParameters().getOrDefault("room_id", ""),
+                            () -> CompletableFuture.completedFuture(handler.get()))
+                    .thenCompose(Function.identity());
         }
         Executor executor = request.body().length > MAX_INLINE_BODY_BYTES ? workers : Runnable::run;
-        return CompletableFuture.completedFuture(request)
-                .thenComposeAsync(request.route().handler()::handleRequest, executor);
+        return CompletableFuture.completedFuture(handler).thenComposeAsync(Supplier::get, executor);
     }
 
     private Timer createTimer(TimerKey key) {
-        return registry.timer(
-                "fairbuzz.http.requests",
-                "method",
-                key.route().method().name(),
-                "route",
-                String.join("/", key.route().segments()),
-                "status",
-                Integer.toString(key.status()));
+        return Timer.builder("fairbuzz.http.requests")
+                .description("Duration of handled HTTP requests, long polls included")
+                .tag("method", key.route().method().name())
+                .tag("route", String.join("/", key.route().segments()))
+                .tag("status", Integer.toString(key.status()))
+                .register(registry);
     }
 
     static Throwable unwrapFailure(Throwable failure) {
@@ -94,8 +146,7 @@ final class RequestDispatcher {
     private static FullHttpResponse createErrorResponse(Throwable failure) {
         ApiException rejection = switch (unwrapFailure(failure)) {
             case ApiException cause -> cause;
-            case RejectedExecutionException _ ->
-                new ApiException(ErrorCode.OVERLOADED, "this node's request queue is full");
+            case CancellationException _ -> new ApiException(ErrorCode.UNAVAILABLE, "the request was cancelled");
             default -> {
                 LOGGER.error("A host API handler failed", failure);
                 yield new ApiException(

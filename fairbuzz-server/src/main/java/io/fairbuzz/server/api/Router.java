@@ -1,8 +1,8 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.auth.ClientSecurity;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -15,6 +15,16 @@ import java.util.Map;
 /** Finds the route of a request head and checks its credential, before any of the body is buffered. Thread-safe. */
 final class Router {
     private static final String BEARER_PREFIX = "Bearer ";
+    /** Further ones are ignored. Each takes about 150 bytes of heap until the response. */
+    private static final int MAX_QUERY_PARAMETER_COUNT = 32;
+
+    /**
+     * By method and path, the health route that answers a probe. HAProxy checks with OPTIONS, by default on "/". Player
+     * clients request their endpoint without a handshake.
+     */
+    private static final Map<HttpMethod, Map<String, String>> PROBE_PATHS = Map.of(
+            HttpMethod.OPTIONS, Map.of("/", "/readyz", "/readyz", "/readyz", "/healthz", "/healthz"),
+            HttpMethod.GET, Map.of(PlayerProtocol.PATH, "/readyz"));
 
     private final List<Route> routes;
     private final ClientSecurity security;
@@ -24,12 +34,37 @@ final class Router {
         this.security = security;
     }
 
+    /** Returns the privilege of the request's API key. */
+    Access getAccess(HttpRequest head) {
+        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+                ? security.getAccess(header.substring(BEARER_PREFIX.length()).strip())
+                : Access.PUBLIC;
+    }
+
     /** Returns the request without its body, or throws {@link ApiException}. */
-    ApiRequest resolveRequest(HttpRequest head) {
-        QueryStringDecoder target = new QueryStringDecoder(head.uri());
-        List<String> segments = Route.splitPath(target.rawPath());
+    ApiRequest resolveRequest(HttpRequest head, Access granted) {
+        if (CrossOrigin.isPreflight(head)) {
+            return new ApiRequest(
+                    CrossOrigin.PREFLIGHT_ROUTE,
+                    Map.of(),
+                    Map.of(),
+                    ContentNegotiation.parseHeaders(head.headers()),
+                    new byte[0]);
+        }
+        QueryStringDecoder target = QueryStringDecoder.builder()
+                .maxParams(MAX_QUERY_PARAMETER_COUNT)
+                .build(head.uri());
         // HttpServerCodec omits the body of a response to HEAD.
         HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+        String healthPath = PROBE_PATHS.getOrDefault(method, Map.of()).get(target.rawPath());
+        return healthPath == null
+                ? matchRoute(head, method, target, granted)
+                : matchRoute(head, HttpMethod.GET, new QueryStringDecoder(healthPath), granted);
+    }
+
+    private ApiRequest matchRoute(HttpRequest head, HttpMethod method, QueryStringDecoder target, Access granted) {
+        List<String> segments = Route.splitPath(target.rawPath());
         List<String> allowedMethods = new ArrayList<>();
         for (Route route : routes) {
             Map<String, String> parameters = route.matchPath(segments);
@@ -37,17 +72,16 @@ final class Router {
                 continue;
             }
             if (route.method().equals(method)) {
-                requireAccess(head, route.access());
+                requireAccess(granted, route.access());
                 return decodeParameters(route, parameters, target, head);
             }
             allowedMethods.add(route.method().name());
         }
         if (target.rawPath().startsWith("/v1/")) {
-            requireAccess(head, Access.READ);
+            requireAccess(granted, Access.READ);
         } else if (method.equals(HttpMethod.GET)
                 && head.headers().get(HttpHeaderNames.ACCEPT, "").contains("text/html")) {
-            return resolveRequest(
-                    new DefaultHttpRequest(head.protocolVersion(), method, PageRoutes.NOT_FOUND_PATH, head.headers()));
+            return matchRoute(head, method, new QueryStringDecoder(PageRoutes.NOT_FOUND_PATH), granted);
         }
         if (allowedMethods.isEmpty()) {
             throw new ApiException(
@@ -78,11 +112,7 @@ final class Router {
         }
     }
 
-    private void requireAccess(HttpRequest head, Access required) {
-        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        Access granted = header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-                ? security.getAccess(header.substring(BEARER_PREFIX.length()).strip())
-                : Access.PUBLIC;
+    private static void requireAccess(Access granted, Access required) {
         if (granted.includes(required)) {
             return;
         }

@@ -81,7 +81,13 @@ public final class ClientSecurity implements AutoCloseable {
 
     /** Returns null for a malformed, forged or expired token. */
     public @Nullable PlayerIdentity verifyPlayerToken(String token) {
-        return PlayerTokens.verifyToken(token, Instant.now(), keys.get().tokenKeys());
+        PlayerToken authentic = readPlayerToken(token);
+        return authentic != null && authentic.remainingLifetime().isPositive() ? authentic.identity() : null;
+    }
+
+    /** Like {@link #verifyPlayerToken}, but also returns an expired token. */
+    public @Nullable PlayerToken readPlayerToken(String token) {
+        return PlayerTokens.readToken(token, Instant.now(), keys.get().tokenKeys());
     }
 
     public byte[] getStampKey() {

@@ -51,8 +51,8 @@ final class PlayerTokens {
         return token.serialize();
     }
 
-    /** Returns null unless one of {@code keys} signed {@code token} and its claims are valid at {@code now}. */
-    static @Nullable PlayerIdentity verifyToken(String token, Instant now, List<String> keys) {
+    /** Returns null unless one of {@code keys} signed {@code token} and its claims are valid at {@code now}, apart from expiry. */
+    static @Nullable PlayerToken readToken(String token, Instant now, List<String> keys) {
         try {
             SignedJWT jwt = SignedJWT.parse(token);
             if (!JWSAlgorithm.HS256.equals(jwt.getHeader().getAlgorithm())) {
@@ -60,7 +60,7 @@ final class PlayerTokens {
             }
             for (String key : keys) {
                 if (jwt.verify(new MACVerifier(key))) {
-                    return readIdentity(jwt.getJWTClaimsSet(), now);
+                    return readClaims(jwt.getJWTClaimsSet(), now);
                 }
             }
             return null;
@@ -70,18 +70,17 @@ final class PlayerTokens {
         }
     }
 
-    private static @Nullable PlayerIdentity readIdentity(JWTClaimsSet claims, Instant now) throws ParseException {
+    private static @Nullable PlayerToken readClaims(JWTClaimsSet claims, Instant now) throws ParseException {
         String playerId = claims.getSubject();
         String roomId = claims.getStringClaim(ROOM_CLAIM);
         Date expiry = claims.getExpirationTime();
         Date notBefore = claims.getNotBeforeTime();
-        boolean isCurrent = expiry != null
-                && now.isBefore(expiry.toInstant())
-                && (notBefore == null || !now.plus(MAX_CLOCK_SKEW).isBefore(notBefore.toInstant()));
+        boolean hasStarted = notBefore == null || !now.plus(MAX_CLOCK_SKEW).isBefore(notBefore.toInstant());
         boolean isForThisService =
                 claims.getAudience().isEmpty() || claims.getAudience().contains(AUDIENCE);
         String role = Objects.requireNonNullElse(claims.getStringClaim(ROLE_CLAIM), PLAYER_ROLE);
-        if (!isCurrent
+        if (expiry == null
+                || !hasStarted
                 || !isForThisService
                 || roomId == null
                 || playerId == null
@@ -89,8 +88,10 @@ final class PlayerTokens {
             return null;
         }
         return switch (role) {
-            case PLAYER_ROLE -> new PlayerIdentity(roomId, playerId, false);
-            case SPECTATOR_ROLE -> new PlayerIdentity(roomId, playerId, true);
+            case PLAYER_ROLE, SPECTATOR_ROLE ->
+                new PlayerToken(
+                        new PlayerIdentity(roomId, playerId, role.equals(SPECTATOR_ROLE)),
+                        Duration.between(now, expiry.toInstant()));
             default -> null;
         };
     }

@@ -1,39 +1,102 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.server.memory.ConnectionBudget;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Counts and limits the connections of a client port. Players may use 95% of them, so that a full node still serves the
- * host API and can tell further players to try their next endpoint. Thread-safe.
+ * Counts and limits the connections of a client port. Players may use 95% of them, and players and hosts together 98%.
+ * Any other connection is evictable: above 99%, each new connection closes the oldest such one. So a full node still
+ * serves health checks and hosts, and can tell further players to try their next endpoint. Thread-safe.
  */
 final class ConnectionAdmission {
     private final int maxConnectionCount;
+    private final int evictionThreshold;
+    private final int maxProtectedCount;
     private final int maxPlayerCount;
     private final MeterRegistry meterRegistry;
+    private final Counter rejections;
+    private final Counter evictions;
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicInteger playerCount = new AtomicInteger();
 
+    /** Oldest first. Guarded by {@code this}. */
+    private final SequencedSet<Channel> evictableChannels = new LinkedHashSet<>();
+
     ConnectionAdmission(int maxConnectionCount, MeterRegistry meterRegistry) {
         this.maxConnectionCount = maxConnectionCount;
+        this.evictionThreshold = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 100);
+        this.maxProtectedCount = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 50);
         this.maxPlayerCount = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 20);
         this.meterRegistry = meterRegistry;
-        Gauge.builder("fairbuzz.gateway.connections", connectionCount::get).register(meterRegistry);
-        Gauge.builder("fairbuzz.gateway.player.connections", playerCount::get).register(meterRegistry);
+        this.rejections = Counter.builder("fairbuzz.gateway.rejected.connections")
+                .description("Connections refused at the connection limit")
+                .register(meterRegistry);
+        this.evictions = ConnectionBudget.createEvictionCounter("connections", meterRegistry);
+        Gauge.builder("fairbuzz.gateway.connections", connectionCount::get)
+                .description("Open connections of the client port")
+                .register(meterRegistry);
+        Gauge.builder("fairbuzz.gateway.player.connections", playerCount::get)
+                .description("Connections that have joined with a valid token")
+                .register(meterRegistry);
         Gauge.builder("fairbuzz.gateway.player.connections.limit", () -> maxPlayerCount)
+                .description("Maximum count of player connections")
                 .register(meterRegistry);
     }
 
     /** Returns whether a newly accepted {@code channel} is within the limit, and if so counts it until it closes. */
     boolean tryAdmitConnection(Channel channel, GatewayEventLoop acceptingLoop) {
-        return tryAdmit(channel, acceptingLoop, connectionCount, maxConnectionCount);
+        int count = connectionCount.incrementAndGet();
+        Channel evicted = count > evictionThreshold ? pollEvictable() : null;
+        if (evicted != null) {
+            evictions.increment();
+            acceptingLoop.recordRefusedConnection(); // It may be a player's handshake.
+            evicted.close();
+        }
+        if (count > maxConnectionCount) {
+            connectionCount.decrementAndGet();
+            recordRejection(acceptingLoop);
+            return false;
+        }
+        channel.closeFuture().addListener(_ -> {
+            connectionCount.decrementAndGet();
+            removeEvictable(channel);
+        });
+        return true;
     }
 
-    /** Returns whether {@code channel} may become a player's connection, and if so counts it until it closes. */
-    boolean tryAdmitPlayer(Channel channel) {
-        return tryAdmit(channel, (GatewayEventLoop) channel.eventLoop(), playerCount, maxPlayerCount);
+    /** Called once an admitted {@code channel} has its event loop, without which it cannot be closed. */
+    synchronized void addEvictable(Channel channel) {
+        evictableChannels.add(channel);
+    }
+
+    /** Called when {@code channel} has shown an API key. */
+    synchronized void registerHost(Channel channel) {
+        if (connectionCount.get() - evictableChannels.size() < maxProtectedCount) {
+            evictableChannels.remove(channel);
+        }
+    }
+
+    /** Returns whether another player may join, and otherwise records the refusal. */
+    boolean checkPlayerCapacity(GatewayEventLoop loop) {
+        boolean hasCapacity = playerCount.get() < maxPlayerCount;
+        if (!hasCapacity) {
+            recordRejection(loop);
+        }
+        return hasCapacity;
+    }
+
+    /** Counts {@code channel}, which has shown a valid token, as a player's until it closes. */
+    void registerPlayer(Channel channel) {
+        removeEvictable(channel);
+        playerCount.incrementAndGet();
+        channel.closeFuture().addListener(_ -> playerCount.decrementAndGet());
     }
 
     int getPlayerCount() {
@@ -41,19 +104,23 @@ final class ConnectionAdmission {
     }
 
     void recordClose(int closeCode) {
-        meterRegistry
-                .counter("fairbuzz.gateway.closes", "code", Integer.toString(closeCode))
+        Counter.builder("fairbuzz.gateway.closes")
+                .description("WebSockets that the node closed, by close code")
+                .tag("code", Integer.toString(closeCode))
+                .register(meterRegistry)
                 .increment();
     }
 
-    private boolean tryAdmit(Channel channel, GatewayEventLoop loop, AtomicInteger count, int limit) {
-        if (count.incrementAndGet() > limit) {
-            count.decrementAndGet();
-            meterRegistry.counter("fairbuzz.gateway.rejected.connections").increment();
-            loop.recordRefusedConnection();
-            return false;
-        }
-        channel.closeFuture().addListener(_ -> count.decrementAndGet());
-        return true;
+    private void recordRejection(GatewayEventLoop loop) {
+        rejections.increment();
+        loop.recordRefusedConnection();
+    }
+
+    private synchronized @Nullable Channel pollEvictable() {
+        return evictableChannels.isEmpty() ? null : evictableChannels.removeFirst();
+    }
+
+    private synchronized void removeEvictable(Channel channel) {
+        evictableChannels.remove(channel);
     }
 }

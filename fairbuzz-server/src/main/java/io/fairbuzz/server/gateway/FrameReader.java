@@ -5,6 +5,7 @@ import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class FrameReader {
     }
 
     private static final byte[] NO_BYTES = new byte[0];
+    private static final int PROTOCOL_ERROR = WebSocketCloseStatus.PROTOCOL_ERROR.code();
+    private static final int INVALID_PAYLOAD = WebSocketCloseStatus.INVALID_PAYLOAD_DATA.code();
+    private static final int BINARY_OPCODE = 2;
     private static final int MASK_BYTES = 4;
     private static final int INCOMPLETE = 0;
     private static final int STOPPED = -1;
@@ -70,7 +74,10 @@ final class FrameReader {
         int opcode = bytes[offset] & 0x7F; // Includes the reserved bits, which must be 0.
         int lengthCode = bytes[offset + 1] & 0x7F;
         if (bytes[offset + 1] >= 0 || !isValidHeader(opcode, isFinal, lengthCode)) {
-            return stopReading(CloseCodes.POLICY_VIOLATION, "frames must be masked WebSocket text or control frames");
+            return stopReading(PROTOCOL_ERROR, "frames must be masked, with a valid opcode, length and fragmentation");
+        }
+        if (opcode == BINARY_OPCODE) {
+            return stopReading(CloseCodes.POLICY_VIOLATION, "messages must be text frames");
         }
         boolean hasExtendedLength = lengthCode == FrameHeader.LENGTH_16_BIT;
         int length = hasExtendedLength ? FrameHeader.readUnsignedShort(bytes, offset + 2) : lengthCode;
@@ -90,17 +97,26 @@ final class FrameReader {
         for (int index = 0; index < length; index++) {
             bytes[payloadOffset + index] ^= bytes[maskOffset + (index & (MASK_BYTES - 1))];
         }
+        if (opcode == FrameHeader.CLOSE && length > 0) {
+            if (length < Short.BYTES
+                    || !WebSocketCloseStatus.isValidStatusCode(FrameHeader.readUnsignedShort(bytes, payloadOffset))) {
+                return stopReading(PROTOCOL_ERROR, "a close frame must be empty or start with a valid close code");
+            }
+            if (!isUtf8(bytes, payloadOffset + Short.BYTES, length - Short.BYTES)) {
+                return stopReading(INVALID_PAYLOAD, "a close reason must be valid UTF-8");
+            }
+        }
         if (opcode >= FrameHeader.CLOSE) {
             receiver.onControlFrame(opcode, Arrays.copyOfRange(bytes, payloadOffset, payloadOffset + length));
         } else if (!deliverFragment(bytes, payloadOffset, length, isFinal)) {
-            return stopReading(CloseCodes.POLICY_VIOLATION, "frames must be valid UTF-8");
+            return stopReading(INVALID_PAYLOAD, "frames must be valid UTF-8");
         }
         return payloadOffset + length - offset;
     }
 
     private boolean isValidHeader(int opcode, boolean isFinal, int lengthCode) {
         return switch (opcode) {
-            case FrameHeader.TEXT -> fragments == null;
+            case FrameHeader.TEXT, BINARY_OPCODE -> fragments == null;
             case FrameHeader.CONTINUATION -> fragments != null;
             case FrameHeader.CLOSE, FrameHeader.PING, FrameHeader.PONG ->
                 isFinal && lengthCode < FrameHeader.LENGTH_16_BIT;
@@ -121,15 +137,20 @@ final class FrameReader {
     }
 
     private boolean deliverText(byte[] bytes, int offset, int length) {
-        int allBits = 0;
-        for (int index = offset; index < offset + length; index++) {
-            allBits |= bytes[index];
-        }
-        if (allBits < 0 && !ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes, offset, length), StandardCharsets.UTF_8)) {
+        if (!isUtf8(bytes, offset, length)) {
             return false;
         }
         receiver.onText(bytes, offset, length);
         return true;
+    }
+
+    private static boolean isUtf8(byte[] bytes, int offset, int length) {
+        int allBits = 0;
+        for (int index = offset; index < offset + length; index++) {
+            allBits |= bytes[index];
+        }
+        return allBits >= 0
+                || ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes, offset, length), StandardCharsets.UTF_8);
     }
 
     private int stopReading(int closeCode, String reason) {

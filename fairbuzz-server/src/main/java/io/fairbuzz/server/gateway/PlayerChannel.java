@@ -106,6 +106,12 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter implements FrameR
         }
     }
 
+    void closeIfPortIsFull() {
+        if (!admission.checkPlayerCapacity(loop)) {
+            close(CloseCodes.TRY_NEXT_ENDPOINT, "connection limit reached");
+        }
+    }
+
     void onCloseWritten() {
         notifyClose(false);
     }
@@ -210,8 +216,15 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter implements FrameR
             return;
         }
         pendingJoin = null;
+        closeIfPortIsFull();
+        if (closing) {
+            return;
+        }
         try {
             listener = loop.getService().acceptJoin(this, join);
+            if (!closing) {
+                admission.registerPlayer(channel);
+            }
         } catch (RuntimeException failure) {
             channel.pipeline().fireExceptionCaught(failure);
         }

@@ -1,5 +1,7 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.server.memory.ConnectionBudget;
+import io.fairbuzz.server.memory.MemoryLimits;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -14,6 +16,7 @@ import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -27,6 +30,9 @@ import java.util.function.Function;
 
 /** The listening socket and event loops of the client port. Thread-safe. */
 final class SocketServer implements AutoCloseable {
+    /** Browsers send the cookies of every application on the domain, which can exceed Netty's default of 8 KiB. */
+    static final int MAX_HEADER_BYTES = 64 * 1024;
+
     /**
      * The 16 reads of one readiness event then cover over 900 KB, which is more than the rate limit admits. So one event
      * empties the socket of a conforming client, as {@link DrainTracker} assumes.
@@ -39,6 +45,7 @@ final class SocketServer implements AutoCloseable {
 
     private final EventLoopGroup eventLoops;
     private final ConnectionAdmission admission;
+    private final ConnectionBudget anonymousInput;
     private final Channel serverChannel;
 
     /** Binds the port. {@code serviceFactory} runs once on each event loop. */
@@ -49,6 +56,8 @@ final class SocketServer implements AutoCloseable {
             Function<GatewayEventLoop, PlayerService> serviceFactory)
             throws IOException {
         admission = new ConnectionAdmission(options.maxConnectionCount(), options.meterRegistry());
+        anonymousInput = new ConnectionBudget(
+                "anonymous_input", MemoryLimits.DEFAULT.anonymousInputBytes(), options.meterRegistry());
         eventLoops = createEventLoops(options.eventLoopCount(), useEpoll);
         for (EventExecutor executor : eventLoops) {
             GatewayEventLoop loop = (GatewayEventLoop) executor;
@@ -103,6 +112,8 @@ final class SocketServer implements AutoCloseable {
     }
 
     private void initializeConnection(Channel channel, ClientPortOptions options, Duration handshakeTimeout) {
+        admission.addEvictable(channel);
+        channel.pipeline().addLast(new AnonymousInputMeter(anonymousInput, admission));
         if (options.tlsContext() != null) {
             SslHandler tlsHandler = options.tlsContext().get().newHandler(channel.alloc());
             tlsHandler.setHandshakeTimeoutMillis(0); // UpgradeHandler's timeout covers it, and tolerates pauses.
@@ -110,7 +121,7 @@ final class SocketServer implements AutoCloseable {
         }
         channel.pipeline()
                 .addLast(
-                        new HttpServerCodec(),
+                        new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
                         new UpgradeHandler(channel, options.httpInitializer(), admission, handshakeTimeout));
     }
 

@@ -2,7 +2,6 @@ package io.fairbuzz.server.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -30,13 +29,14 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a request for {@code /v1/play} into a {@link PlayerChannel}, and passes every other request to the host API. */
+/** Turns a handshake for {@code /v1/play} into a {@link PlayerChannel}, and passes every other request to the host API. */
 final class UpgradeHandler extends ChannelInboundHandlerAdapter {
     private static final String WEBSOCKET_VERSION = "13";
 
     private static final String HANDSHAKE_PROBLEM = """
             {"type":"about:blank","title":"Bad Request","status":400,"code":"invalid_handshake",\
-            "detail":"/v1/play needs a WebSocket handshake with Sec-WebSocket-Version 13"}""";
+            "detail":"/v1/play needs a WebSocket handshake with Sec-WebSocket-Version 13; \
+            a proxy must pass the Upgrade and Connection headers"}""";
 
     private final Consumer<ChannelPipeline> httpInitializer;
     private final ConnectionAdmission admission;
@@ -71,7 +71,7 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         if (message instanceof HttpRequest request) {
             hasRequest = true;
             requestTimeout.cancel(false);
-            if (request.decoderResult().isSuccess() && isPlayUri(request.uri())) {
+            if (request.decoderResult().isSuccess() && isHandshake(request)) {
                 upgradeConnection(context, request);
                 return;
             }
@@ -97,8 +97,12 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private static boolean isPlayUri(String uri) {
-        return uri.equals(PlayerProtocol.PATH) || uri.startsWith(PlayerProtocol.PATH + "?");
+    /** The key identifies a handshake whose Upgrade header a proxy has removed, which gets an explanatory 400. */
+    private static boolean isHandshake(HttpRequest request) {
+        String uri = request.uri();
+        return (uri.equals(PlayerProtocol.PATH) || uri.startsWith(PlayerProtocol.PATH + "?"))
+                && (request.headers().contains(HttpHeaderNames.UPGRADE)
+                        || request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY));
     }
 
     private void upgradeConnection(ChannelHandlerContext context, HttpRequest request) {
@@ -114,11 +118,12 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         // FrameReader and FrameWriter replace the codec that the handshake installs.
         pipeline.remove(WebSocketFrameEncoder.class);
         pipeline.remove(WebSocketFrameDecoder.class);
+        if (pipeline.get(AnonymousInputMeter.class) != null) {
+            pipeline.remove(AnonymousInputMeter.class);
+        }
         PlayerChannel player = new PlayerChannel(handshakeWrite, handshakeTimeout, admission);
         pipeline.replace(this, "player", player);
-        if (!admission.tryAdmitPlayer(context.channel())) {
-            player.close(CloseCodes.TRY_NEXT_ENDPOINT, "connection limit reached");
-        }
+        player.closeIfPortIsFull();
     }
 
     /** Returns the write of the response, or null if {@code request} is not a valid handshake. */

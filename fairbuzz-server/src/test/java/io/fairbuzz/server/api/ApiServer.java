@@ -4,12 +4,14 @@ import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.KeyFile;
+import io.fairbuzz.server.memory.MemoryLimits;
 import io.fairbuzz.server.shard.ShardClient;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -32,6 +34,7 @@ import java.util.function.Function;
 final class ApiServer implements ShardClient, AutoCloseable {
     static final String ROOM_ID = "r1-0123456789abcdef";
     static final String ROOM_PATH = "/v1/rooms/" + ROOM_ID;
+    static final MemoryLimits LIMITS = MemoryLimits.fromHeapSize(128 << 20);
 
     final KeyFile keys = KeyFile.generate();
     final ClientSecurity security = ClientSecurity.fromKeys(keys);
@@ -41,20 +44,16 @@ final class ApiServer implements ShardClient, AutoCloseable {
             _ -> CompletableFuture.completedFuture(new HostReply.Created(false));
     volatile boolean ready = true;
 
+    final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final HostApi api = new HostApi(
-            this,
-            cluster.getView(),
-            cluster,
-            cluster.createTransport("n0"),
-            security,
-            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
-            () -> ready);
+            this, cluster.getView(), cluster, cluster.createTransport("n0"), security, meters, () -> ready, LIMITS);
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final InetSocketAddress address = (InetSocketAddress) new ServerBootstrap()
             .group(group)
             .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_SNDBUF, 64 * 1024)
             .childHandler(new ChannelInitializer<Channel>() {
                 @Override
                 protected void initChannel(Channel channel) {

@@ -14,6 +14,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpConnectionTest {
     private static final String BODY = "{\"prompt\":1}";
@@ -81,6 +83,41 @@ class HttpConnectionTest {
     void rejectsMalformedRequests() throws IOException {
         sendText("GET /sdk/%zz HTTP/1.1\r\n\r\n" + createHead(1, "Content-Length: many"));
         assertThat(readStatusesUntilClose()).containsExactly(400, 400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GET /readyz HTTP/1.0",
+                "HEAD /readyz HTTP/1.0",
+                "OPTIONS /readyz HTTP/1.0",
+                "OPTIONS / HTTP/1.0",
+                "GET /readyz?probe=1 HTTP/1.1",
+                "GET /v1/play HTTP/1.1"
+            })
+    void answersAProbeThatHasNoHeadersAndHalfCloses(String requestLine) throws IOException {
+        for (boolean ready : List.of(true, false)) {
+            server.ready = ready;
+            sendText(requestLine + "\r\n\r\n");
+            socket.shutdownOutput();
+            assertThat(readStatusesUntilClose()).containsExactly(ready ? 200 : 503);
+            socket.close();
+            openSocket();
+        }
+    }
+
+    @Test
+    void allowsCrossOriginRequestsIncludingRejectedOnes() throws IOException {
+        String origin = "Origin: https://a.test\r\n";
+        sendText("OPTIONS /v1/rooms HTTP/1.1\r\n" + origin + "Access-Control-Request-Method: POST\r\n\r\n");
+        sendText("POST /v1/rooms HTTP/1.0\r\n" + origin + "\r\n");
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                .containsSubsequence(
+                        "HTTP/1.1 204",
+                        "allow-headers: authorization",
+                        "allow-origin: *",
+                        "HTTP/1.1 401",
+                        "allow-origin: *");
     }
 
     private String createHead(int question, String headers) {

@@ -92,8 +92,8 @@ class ClientSecurityTest {
     void allowsSixtySecondsOfClockSkewBeforeNbf() throws Exception {
         String token = mintToken(HEADER, CLAIMS.replace("}", ",\"nbf\":1000}"));
         assertThat(List.of(939, 940, 1000))
-                .map(second -> PlayerTokens.verifyToken(token, Instant.ofEpochSecond(second), keys.tokenKeys()))
-                .containsExactly(null, IDENTITY, IDENTITY);
+                .map(second -> PlayerTokens.readToken(token, Instant.ofEpochSecond(second), keys.tokenKeys()) != null)
+                .containsExactly(false, true, true);
     }
 
     @Test

@@ -10,15 +10,16 @@ import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ClientMessageCodec;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
+import io.fairbuzz.server.auth.Access;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -146,10 +147,21 @@ class SocketServerTest {
     }
 
     @Test
+    void closesOnMalformedFrameWithStandardCode() throws Exception {
+        assertCloseCode(1002, new byte[] {(byte) FINAL_TEXT, 0});
+        // A reserved bit, a reserved opcode, a continuation without a start, and a fragmented ping.
+        for (int firstByte : new int[] {0xC1, 0x83, 0x80, 0x09}) {
+            assertCloseCode(1002, encodeFrame(firstByte, new byte[0]));
+        }
+        assertCloseCode(1002, encodeFrame(FINAL_CLOSE, new byte[] {0x03}));
+        assertCloseCode(1002, encodeFrame(FINAL_CLOSE, new byte[] {0x03, (byte) 0xED}));
+        assertCloseCode(1007, encodeFrame(FINAL_CLOSE, new byte[] {0x03, (byte) 0xE8, (byte) 0xC0}));
+        assertCloseCode(1007, encodeFrame(FINAL_TEXT, new byte[] {(byte) 0xC0, (byte) 0x80}));
+    }
+
+    @Test
     void closesOnProtocolViolation() throws Exception {
         assertCloseCode(CloseCodes.POLICY_VIOLATION, encodeFrame(0x82, createPaddedPass(30)));
-        assertCloseCode(CloseCodes.POLICY_VIOLATION, encodeFrame(FINAL_TEXT, new byte[] {(byte) 0xC0, (byte) 0x80}));
-        assertCloseCode(CloseCodes.POLICY_VIOLATION, new byte[] {(byte) FINAL_TEXT, 0});
         assertCloseCode(CloseCodes.POLICY_VIOLATION, RawWebSocket.encodeMessage(JOIN));
         RawWebSocket client = connectClient().upgradeConnection();
         client.sendMessage(new ClientMessage.Pass(1));
@@ -296,12 +308,39 @@ class SocketServerTest {
     }
 
     @Test
-    void upgradesAfterHttpRequestAndRejectsPlainRequest() throws Exception {
+    void upgradesAfterHttpRequestAndRejectsIncompleteHandshake() throws Exception {
         RawWebSocket client = connectClient();
         assertThat(client.sendRequest("/v1/players", "")).startsWith("HTTP/1.1 204");
         client.upgradeConnection().sendMessage(JOIN);
         assertThat(client.readMessage()).isEqualTo(WELCOME);
-        assertThat(connectClient().sendRequest("/v1/play", "")).startsWith("HTTP/1.1 400");
+        assertThat(connectClient().sendRequest("/v1/play", "Sec-WebSocket-Key: a\r\n"))
+                .startsWith("HTTP/1.1 400");
+        assertThat(connectClient().sendRequest("/v1/play", "")).startsWith("HTTP/1.1 204");
+    }
+
+    @Test
+    void acceptsAHandshakeWithLargeCookies() throws Exception {
+        String headers = "Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
+                + "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nCookie: a=" + "b".repeat(60_000) + "\r\n";
+        assertThat(connectClient().sendRequest("/v1/play", headers)).startsWith("HTTP/1.1 101");
+    }
+
+    @Test
+    void connectionsWithoutCredentialAreEvictedForNewOnes() throws Exception {
+        server.close();
+        startServer(21, Duration.ofSeconds(30));
+        RawWebSocket player = joinPlayer();
+        RawWebSocket host = connectClient();
+        host.sendRequest("/v1/feeds", "Authorization: key\r\n");
+        for (int index = 0; index < 25; index++) {
+            connectClient().upgradeConnection();
+            assertThat(connectClient().sendRequest("/readyz", "")).startsWith("HTTP/1.1 204");
+        }
+        joinPlayer();
+        assertThat(host.sendRequest("/v1/feeds", "")).startsWith("HTTP/1.1 204");
+        player.sendMessage(new ClientMessage.Pass(1));
+        assertThat(arrivals.take().message()).isEqualTo(new ClientMessage.Pass(1));
+        assertThat(server.getPlayerConnectionCount()).isEqualTo(2);
     }
 
     private void assertCloseCode(int expectedCode, byte[]... frames) throws Exception {
@@ -346,9 +385,12 @@ class SocketServerTest {
     }
 
     private static void addHttpHandler(ChannelPipeline pipeline) {
-        pipeline.addLast(new SimpleChannelInboundHandler<LastHttpContent>() {
+        pipeline.addLast(new SimpleChannelInboundHandler<HttpRequest>() {
             @Override
-            protected void channelRead0(ChannelHandlerContext context, LastHttpContent content) {
+            protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+                if (request.headers().contains("Authorization")) {
+                    pipeline.fireUserEventTriggered(Access.READ);
+                }
                 context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT));
             }
         });
