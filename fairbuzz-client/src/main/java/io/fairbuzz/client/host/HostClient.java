@@ -50,6 +50,11 @@ public final class HostClient implements AutoCloseable {
     private final BulkOpener bulkOpener;
 
     public HostClient(HostClientOptions options) {
+        // Jackson 2.14 ignores the naming strategy of a record, and silently leaves its fields null.
+        if (HostJson.MAPPER.version().getMinorVersion() < 15) {
+            throw new IllegalStateException(
+                    "HostClient needs jackson-databind 2.15 or later, but found " + HostJson.MAPPER.version());
+        }
         transport = new RetryingTransport(options);
         bulkOpener = new BulkOpener(transport, options.retryTimeout());
     }

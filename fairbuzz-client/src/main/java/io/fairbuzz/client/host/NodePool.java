@@ -37,6 +37,10 @@ final class NodePool {
         this.tlsContext = tlsContext;
     }
 
+    URI getUrl() {
+        return url;
+    }
+
     boolean hasRecentFailure() {
         return System.nanoTime() - penaltyEndNanos < 0;
     }

@@ -12,10 +12,12 @@ import java.math.BigInteger;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +112,14 @@ final class RetryingTransport implements AutoCloseable {
         return (nodeIndex + stride) % pools.size();
     }
 
+    private static boolean isCertificateFailure(@Nullable Throwable failure) {
+        return failure != null && streamCauses(failure).anyMatch(CertificateException.class::isInstance);
+    }
+
+    private static Stream<Throwable> streamCauses(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
+    }
+
     private static boolean isHttps(URI url) {
         return url.getScheme().equals("https");
     }
@@ -133,6 +144,9 @@ final class RetryingTransport implements AutoCloseable {
         /** The indexes of the URLs at which an attempt is pending or has timed out. */
         private final BitSet unresponsiveIndexes = new BitSet();
 
+        /** The indexes of the URLs whose certificate this client rejected. */
+        private final BitSet untrustedIndexes = new BitSet();
+
         private int attemptCount;
 
         RetryLoop(HostCall call) {
@@ -150,11 +164,18 @@ final class RetryingTransport implements AutoCloseable {
                     return;
                 }
                 unresponsiveIndexes.set(nodeIndex, failure instanceof SocketTimeoutException);
+                untrustedIndexes.set(nodeIndex, isCertificateFailure(failure));
                 if (failure != null) {
                     pools.get(nodeIndex).recordFailure();
                 }
                 if (failure == null && (!response.isRetryable() || isExpired())) {
                     result.complete(response);
+                } else if (failure != null && untrustedIndexes.cardinality() == pools.size()) {
+                    Throwable rootCause = streamCauses(failure).reduce(failure, (outer, inner) -> inner);
+                    result.completeExceptionally(new SSLException(
+                            "rejected the certificate of "
+                                    + pools.get(nodeIndex).getUrl() + ": " + rootCause.getMessage(),
+                            failure));
                 } else if (failure != null && isExpired()) {
                     result.completeExceptionally(failure);
                 } else {

@@ -25,6 +25,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,10 +42,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import okhttp3.mockwebserver.MockWebServer;
+import okhttp3.tls.HandshakeCertificates;
+import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -141,6 +147,30 @@ class HostClientTest {
                         ruling.withRanking(List.of(
                                 entries.get(exchange.getRequestURI().getQuery().equals("offset=1") ? 1 : 0))))));
         assertThat(client.awaitRuling("r", 1).get()).isEqualTo(ruling);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"127.0.0.1,false,certification path", "other.test,true,No subject alternative names"})
+    void failsAtOnceWithTheCauseOfARejectedCertificate(
+            String certificateHost, boolean isTrusted, String expectedCause, @TempDir Path directory)
+            throws IOException {
+        HeldCertificate certificate = new HeldCertificate.Builder()
+                .addSubjectAlternativeName(certificateHost)
+                .build();
+        Path file = Files.writeString(directory.resolve("trusted.pem"), certificate.certificatePem());
+        try (MockWebServer server = new MockWebServer()) {
+            server.useHttps(
+                    new HandshakeCertificates.Builder()
+                            .heldCertificate(certificate)
+                            .build()
+                            .sslSocketFactory(),
+                    false);
+            server.start(InetAddress.getLoopbackAddress(), 0);
+            URI url = URI.create("https://127.0.0.1:" + server.getPort());
+            client = new HostClient(
+                    HostClientOptions.of(List.of(url), "key").withTrustedCertificatesFile(isTrusted ? file : null));
+            assertThatThrownBy(() -> client.getRoom("r").get()).hasMessageContainingAll(url.toString(), expectedCause);
+        }
     }
 
     @Test
