@@ -3,7 +3,9 @@ package io.fairbuzz.cli.load;
 import io.fairbuzz.cli.launcher.CpuList;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.loadtest.faults.Fault;
 import io.fairbuzz.loadtest.generator.Coordinator;
+import io.fairbuzz.loadtest.generator.ThreadPriorities;
 import io.fairbuzz.loadtest.generator.WorkerSizing;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import io.fairbuzz.loadtest.report.Report;
@@ -35,13 +37,16 @@ public final class LoadCommand implements Callable<Integer> {
     private static final int SATURATING_PLAYERS_PER_CPU = 3_500;
     private static final int SATURATING_NODES_PER_CPU = 3;
 
+    /** On saturated CPUs a late node only delays rulings, but a late worker looks like a slow link. */
+    private static final int NODE_NICE_VALUE = 10;
+
     @Mixin
     private final WorkloadOptions options = new WorkloadOptions();
 
     @Option(
             names = "--nodes",
             paramLabel = "N",
-            description = "The size of the local cluster. Default: 3, or what the open-file limit needs.")
+            description = "The size of the local cluster. Default: 3, or what a drain or the open-file limit needs.")
     private @Nullable Integer nodeCount;
 
     @Option(names = "--base-port", paramLabel = "PORT", description = "The local cluster's first port. Default: any.")
@@ -76,8 +81,10 @@ public final class LoadCommand implements Callable<Integer> {
     private Report runOnLocalCluster(OutputDirectory output) throws IOException, InterruptedException {
         int playerCount = Population.countPeakPlayers(output.workload());
         long minSize = Math.max(1, Math.ceilDiv(playerCount, WorkerSizing.getOpenFileLimit() * 9 / 10));
-        long defaultSize =
-                Math.max(DEFAULT_NODE_COUNT, Math.ceilDiv(playerCount, WorkerSizing.getOpenFileLimit() * 8 / 10));
+        boolean hasDrain = output.workload().faults().stream().anyMatch(fault -> fault.action() == Fault.Action.DRAIN);
+        long defaultSize = Math.max(
+                DEFAULT_NODE_COUNT + (hasDrain ? 1 : 0),
+                Math.ceilDiv(playerCount, WorkerSizing.getOpenFileLimit() * 8 / 10));
         int size = Objects.requireNonNullElse(nodeCount, (int) defaultSize);
         if (size < minSize) {
             throw new IllegalArgumentException("--nodes must be at least " + minSize + " for " + playerCount
@@ -91,10 +98,10 @@ public final class LoadCommand implements Callable<Integer> {
         try (LocalCluster cluster = LocalCluster.start(
                 (serverCpus == null ? clusterOptions : clusterOptions.withServerCpus(serverCpus)).withWarmUp())) {
             if (serverCpus == null && saturatesSharedCpus(playerCount, size)) {
-                System.out.println("Nodes and workers will saturate the CPUs, so the nodes run at nice value "
-                        + NodePriority.NICE_VALUE);
+                System.out.println(
+                        "Nodes and workers will saturate the CPUs, so the nodes run at nice value " + NODE_NICE_VALUE);
                 for (ClusterManifest.NodeEntry node : cluster.getManifest().nodes()) {
-                    NodePriority.lowerPriority(node.pid());
+                    ThreadPriorities.setNiceValue(node.pid(), NODE_NICE_VALUE, _ -> true);
                 }
             }
             report = runWorkload(output, cluster.getManifestFile());

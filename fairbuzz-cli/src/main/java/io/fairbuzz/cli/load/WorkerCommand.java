@@ -15,9 +15,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -93,7 +93,7 @@ final class WorkerCommand implements Callable<Integer> {
 
     /** Returns the lines of the standard input. Halts the JVM at its end, which means that the parent has exited. */
     private static BlockingQueue<String> followParent() {
-        BlockingQueue<String> lines = new ArrayBlockingQueue<>(2);
+        BlockingQueue<String> lines = new LinkedBlockingQueue<>();
         Thread.ofPlatform().daemon().name("parent-input").start(() -> {
             new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
                     .lines()

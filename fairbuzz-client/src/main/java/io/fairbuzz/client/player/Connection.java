@@ -20,6 +20,16 @@ public interface Connection {
 
         void onMessage(ServerMessage message);
 
+        /** An RFC 6455 ping arrived. {@code sendPong} writes its reply. */
+        default void onControlPing(Runnable sendPong) {
+            sendPong.run();
+        }
+
         void onClose(int closeCode);
+
+        /** {@code reason} is the text of the close frame, or empty. */
+        default void onClose(int closeCode, String reason) {
+            onClose(closeCode);
+        }
     }
 }

@@ -2,6 +2,8 @@ package io.fairbuzz.client.player;
 
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.MalformedMessageException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -109,9 +111,10 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
             if (message instanceof TextWebSocketFrame frame) {
                 listener.onMessage(connector.decodeMessage(frame.content()));
             } else if (message instanceof CloseWebSocketFrame frame) {
-                reportClose(frame.statusCode() < 0 ? ABNORMAL_CLOSURE : frame.statusCode());
+                reportClose(frame.statusCode() < 0 ? ABNORMAL_CLOSURE : frame.statusCode(), frame.reasonText());
             } else if (message instanceof PingWebSocketFrame frame) {
-                context.writeAndFlush(new PongWebSocketFrame(frame.content().retain()));
+                byte[] payload = ByteBufUtil.getBytes(frame.content());
+                listener.onControlPing(() -> sendPong(payload));
             } else if (message instanceof FullHttpResponse response && handshaker != null) {
                 handshaker.finishHandshake(context.channel(), response);
                 context.pipeline().addBefore(context.name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
@@ -127,7 +130,7 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         if (!context.executor().isShuttingDown()) {
-            reportClose(ABNORMAL_CLOSURE);
+            reportClose(ABNORMAL_CLOSURE, "");
         }
     }
 
@@ -139,13 +142,19 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
 
     void handleFailure(Throwable cause) {
         connector.logFailure(cause);
-        reportClose(ABNORMAL_CLOSURE);
+        reportClose(ABNORMAL_CLOSURE, "");
     }
 
-    private void reportClose(int closeCode) {
+    private void sendPong(byte[] payload) {
+        if (context != null && isOpen()) {
+            context.writeAndFlush(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload)), context.voidPromise());
+        }
+    }
+
+    private void reportClose(int closeCode, String reason) {
         if (!closed) {
             close(ABNORMAL_CLOSURE);
-            listener.onClose(closeCode);
+            listener.onClose(closeCode, reason);
         }
     }
 }

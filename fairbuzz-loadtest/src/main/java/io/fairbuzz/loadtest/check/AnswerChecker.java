@@ -1,47 +1,28 @@
 package io.fairbuzz.loadtest.check;
 
-import io.fairbuzz.loadtest.check.Findings.Counter;
-import io.fairbuzz.loadtest.history.PlayerRecord;
-import io.fairbuzz.loadtest.history.QuestionRecord;
-import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.player.ServerMessage.TopEntry;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** Compares what each player of a room sent and received for one question with the stored ruling. */
+/** Checks that a reply is justified by what the player sent, and agrees with the ruling. No fault is an excuse. */
 final class AnswerChecker {
     private static final int TOP_SIZE = 10;
     private static final long ROUND_TRIP_TOLERANCE_MICROS = 20_000;
 
-    /** A player who leaves is owed the frames of the rulings that others had read this much earlier. */
-    private static final long DELIVERY_GRACE_MICROS = 10_000_000;
-
-    private final RoomHistory room;
-    private final QuestionRecord question;
     private final Ruling ruling;
     private final QuestionRules rules;
     private final Findings findings;
-    private final long closedAt;
     private final long expectedFingerprint;
 
-    AnswerChecker(RoomHistory room, QuestionRecord question, Ruling ruling, QuestionRules rules, Findings findings) {
-        this.room = room;
-        this.question = question;
-        this.ruling = ruling;
-        this.rules = rules;
+    AnswerChecker(RuledQuestion question, Findings findings) {
+        this.ruling = question.ruling();
+        this.rules = question.rules();
         this.findings = findings;
-        long firstReadAt = room.findFirstRulingReadAt(question.round);
-        this.closedAt = firstReadAt != 0
-                ? firstReadAt
-                : question.openedAt + rules.windowMicros() + InjectedDelay.MAX_LINK_DELAY_MICROS;
         List<TopEntry> top = ruling.ranking().stream()
                 .limit(TOP_SIZE)
                 .map(entry -> new TopEntry(entry.rank(), entry.playerId(), entry.reactionUs()))
@@ -50,252 +31,117 @@ final class AnswerChecker {
                 RoundRecord.computeFingerprint(ruling.digest(), ruling.winner(), ruling.rankedCount(), top);
     }
 
-    void checkPlayers() {
-        Map<String, RankingEntry> entries = new HashMap<>();
-        ruling.ranking().forEach(entry -> entries.putIfAbsent(entry.playerId(), entry));
-        RankingEntry winner = entries.get(ruling.winner());
-        boolean hasWrongWinner = false;
-        for (PlayerRecord player : room.players) {
-            RoundRecord record = Objects.requireNonNullElseGet(player.findRound(question.round), RoundRecord::new);
-            PlayerRound round = new PlayerRound(player, record, entries.remove(player.playerId));
-            round.checkDeliveries();
-            round.checkReply();
-            round.checkRulingFrame();
-            round.countOutcome();
-            if (!hasWrongWinner
-                    && (winner == null || record.reportedUs < winner.reactionUs())
-                    && rules.isQualifying(record.choice)
-                    && round.isEligible()) {
-                hasWrongWinner = true;
-                findings.wrongWinnerCount++;
-                findings.addExample("wrong_winner", round.describeFailure("lost to " + winner));
-            }
+    void checkPlayer(PlayerRound round) {
+        RoundRecord record = round.record();
+        if (record.replyInconsistent) {
+            addViolation(round, Violation.INCONSISTENT_REPLY, "replies differ");
         }
-        for (RankingEntry entry : entries.values()) {
-            findings.addViolation(
+        if (record.hasRefusal() && (round.entry() != null || "unranked".equals(record.status))) {
+            addViolation(round, Violation.ADDED_AFTER_REFUSAL, "accepted as " + round.entry());
+        } else if (record.hasRefusal() && !isReasonPossible(round)) {
+            addViolation(round, Violation.FALSE_REFUSAL_REASON, "the reason does not apply");
+        } else if (record.hasRefusal() && !isRefusalInRuling(record)) {
+            addViolation(round, Violation.INCONSISTENT_REPLY, "the ruling has reason=" + record.statusReason);
+        }
+        if (round.isAccepted()) {
+            checkAcceptedAnswer(round);
+        }
+        checkRulingFrame(round);
+    }
+
+    private void checkAcceptedAnswer(PlayerRound round) {
+        RoundRecord record = round.record();
+        RankingEntry entry = round.entry();
+        long acceptedMicros = entry == null || record.hasReceipt() ? record.acceptedUs : entry.reactionUs();
+        // A fault can lose a pass or a first answer, after which the next answer binds.
+        boolean wasSent = record.answered
+                && (record.exactRoundTripUs != 0
+                        ? acceptedMicros == record.reportedUs && !record.alsoPassed
+                        : acceptedMicros == record.reportedUs || acceptedMicros == record.conflictingUs);
+        boolean rankedAsAccepted =
+                entry != null && entry.reactionUs() == acceptedMicros && Objects.equals(entry.choice(), record.choice);
+        boolean unranked = entry == null && (record.status == null || record.status.equals("unranked"));
+        if (record.hasReceipt() && !(acceptedMicros <= ruling.cutoffUs() ? rankedAsAccepted : unranked)) {
+            addViolation(round, Violation.RECEIPT_NOT_HONORED, "ranked as " + entry);
+        } else if (!wasSent || (entry != null && !rankedAsAccepted)) {
+            addViolation(
+                    round,
                     Violation.INVALID_ANSWER_ACCEPTED,
-                    "room " + room.roomId + " question " + question.round + ": unknown player in " + entry);
+                    "accepted_us=" + acceptedMicros + " in " + entry + " is not the binding answer");
+        } else if (!round.isWithinLimits(acceptedMicros, rules.windowMicros())) {
+            addViolation(round, Violation.INVALID_ANSWER_ACCEPTED, "outside the limits of the question");
+        }
+        if (record.hasReceipt() && isImpossible(round) && !mayBeUnverified(round)) {
+            addViolation(round, Violation.IMPOSSIBLE_TIME_ACCEPTED, "exceeds the round trip");
         }
     }
 
-    /** One player's part in the question. */
-    private final class PlayerRound {
-        private final PlayerRecord player;
-        private final RoundRecord record;
-        private final @Nullable RankingEntry entry;
-
-        /** A player whose welcome came after the question was sent may or may not have been seated for it. */
-        private final boolean certainlySeated;
-
-        PlayerRound(PlayerRecord player, RoundRecord record, @Nullable RankingEntry entry) {
-            this.player = player;
-            this.record = record;
-            this.entry = entry;
-            this.certainlySeated = player.wasWelcomedBefore(question.sentAt);
+    private void checkRulingFrame(PlayerRound round) {
+        RoundRecord record = round.record();
+        RankingEntry entry = round.entry();
+        if (record.lowestCutoffUs != null && record.lowestCutoffUs < ruling.cutoffUs()) {
+            addViolation(round, Violation.WRONG_CUTOFF, "was told cutoff_us=" + record.lowestCutoffUs);
         }
-
-        void checkDeliveries() {
-            if (certainlySeated
-                    && record.displayedAt != 0
-                    && (record.elapsedUs != 0 || record.promptIneligible != isExcluded())) {
-                addViolation(Violation.PROTOCOL_ERROR, "wrong elapsed_us or eligible in the prompt");
-            }
-            if (player.leftAt != 0
-                    && player.lastConnectedAt < Math.max(closedAt, record.writtenAt) + DELIVERY_GRACE_MICROS
-                    && !hadTimeToRejoin()) {
-                return;
-            }
-            if (record.answered && record.reply == null) {
-                addViolation(Violation.SILENT_DROP, "no reply");
-            }
-            if (!certainlySeated) {
-                return;
-            }
-            if (record.promptReadAt == 0 && InjectedDelay.isTolerable(player, question.sentAt, closedAt, 0)) {
-                addViolation(Violation.MISSING_DELIVERY, "no prompt");
-            }
-            if (record.rulingReadAt == 0 && !wasDisconnectedUntilNextRuling()) {
-                addViolation(Violation.MISSING_DELIVERY, "no ruling");
-            }
+        if (record.status == null) {
+            return;
         }
-
-        void checkReply() {
-            if (record.replyInconsistent) {
-                addViolation(Violation.INCONSISTENT_REPLY, "replies differ");
-            }
-            if (record.hasRefusal() && (entry != null || "unranked".equals(record.status))) {
-                addViolation(Violation.ADDED_AFTER_REFUSAL, "accepted as " + entry);
-            }
-            boolean rankedAsSent = entry != null
-                    && record.answered
-                    && entry.reactionUs() == record.reportedUs
-                    && Objects.equals(entry.choice(), record.choice);
-            boolean unranked = record.status == null || record.status.equals("unranked");
-            if (record.hasReceipt() && !(record.reportedUs <= ruling.cutoffUs() ? rankedAsSent : unranked)) {
-                addViolation(Violation.RECEIPT_NOT_HONORED, "ranked as " + entry);
-            } else if (entry != null && !rankedAsSent) {
-                addViolation(Violation.INVALID_ANSWER_ACCEPTED, "did not send " + entry);
-            } else if (isAccepted() && !isWithinLimits(rules.windowMicros())) {
-                addViolation(Violation.INVALID_ANSWER_ACCEPTED, "outside the limits of the question");
-            }
-            if (record.hasReceipt() && isImpossible() && !mayBeUnverified()) {
-                addViolation(Violation.IMPOSSIBLE_TIME_ACCEPTED, "exceeds the interval from question to reply");
-            }
+        boolean ownEntryMatches = record.status.equals("ranked")
+                ? entry != null && entry.rank() == record.rank && entry.reactionUs() == record.rankedUs
+                : entry == null;
+        if (record.rulingInconsistent || record.rulingFingerprint != expectedFingerprint || !ownEntryMatches) {
+            addViolation(
+                    round, Violation.CHANGED_RULING, "the ruling frame differs from the stored ruling with " + entry);
         }
+    }
 
-        void checkRulingFrame() {
-            if (record.lowestCutoffUs != null && record.lowestCutoffUs < ruling.cutoffUs()) {
-                addViolation(Violation.WRONG_CUTOFF, "was told cutoff_us=" + record.lowestCutoffUs);
-            }
-            if (record.status == null) {
-                return;
-            }
-            boolean ownEntryMatches = record.status.equals("ranked")
-                    ? entry != null && entry.rank() == record.rank && entry.reactionUs() == record.rankedUs
-                    : entry == null;
-            if (record.rulingInconsistent || record.rulingFingerprint != expectedFingerprint || !ownEntryMatches) {
-                addViolation(Violation.CHANGED_RULING, "the ruling frame differs from the stored ruling with " + entry);
-            }
-        }
+    /** {@link FairnessChecker} decides whether a delay was the player's own. */
+    private boolean isReasonPossible(PlayerRound round) {
+        RoundRecord record = round.record();
+        long shortestMicros =
+                record.conflictingUs == 0 ? record.reportedUs : Math.min(record.reportedUs, record.conflictingUs);
+        return record.answered
+                && switch (String.valueOf(record.reply)) {
+                    case "not_eligible" ->
+                        round.isExcluded()
+                                || !round.isCertainlySeated()
+                                || round.player().hasLeftBefore(record.replyReadAt);
+                    case "already_passed" -> record.alsoPassed;
+                    case "late" -> true;
+                    case "exceeds_round_trip" -> round.getHonesty() == Honesty.OVER_REPORT;
+                    case "window_expired" -> Math.max(record.reportedUs, record.conflictingUs) > rules.windowMicros();
+                    case "false_start" -> shortestMicros < rules.minReactionMicros();
+                    case "excessive_delay" ->
+                        round.computeReplyIntervalMicros() - shortestMicros > LinkEligibility.MAX_LINK_DELAY_MICROS;
+                    default -> false;
+                };
+    }
 
-        void countOutcome() {
-            countIf(record.inputAt != 0, record.answered ? Counter.ANSWERS : Counter.PASSES);
-            if (!record.answered) {
-                return;
-            }
-            boolean flagged = hasFlag("unexplained_delay");
-            boolean underReported = player.honesty == Honesty.UNDER_REPORT || player.honesty == Honesty.INFLATE_RTT;
-            countIf(isHonest(), Counter.HONEST_ANSWERS);
-            countIf(isEligible(), Counter.ELIGIBLE_ANSWERS);
-            countIf(isHonest() && record.hasRefusal(), Counter.HONEST_REFUSED);
-            countIf(isHonest() && flagged, Counter.HONEST_FLAGGED);
-            countIf(underReported && isAccepted(), Counter.UNDER_REPORT_ACCEPTED);
-            countIf(underReported && flagged, Counter.UNDER_REPORT_FLAGGED);
-            countIf(player.honesty == Honesty.OVER_REPORT && isAccepted(), Counter.OVER_REPORT_ACCEPTED);
-            countIf(hasFlag("unverified_round_trip"), Counter.UNVERIFIED_ROUND_TRIP);
-            if (record.hasRefusal()) {
-                findings.refusalCounts.merge(record.reply, 1L, Long::sum);
-                if (isEligible()) {
-                    findings.addCount(player.link, Counter.ELIGIBLE_REFUSED, 1);
-                    findings.addExample("eligible_refused", describeFailure("refused"));
-                } else {
-                    countIf(isEligibleWithLag(0), Counter.REFUSED_AFTER_GENERATOR_LAG);
-                }
-            }
-        }
+    /** An answer that arrives after the ruling is not part of it, and two reasons take precedence over "late". */
+    private static boolean isRefusalInRuling(RoundRecord record) {
+        return record.status == null
+                || switch (String.valueOf(record.reply)) {
+                    case "late" -> record.status.equals("no_answer");
+                    case "not_eligible", "already_passed" ->
+                        record.statusReason == null || record.statusReason.equals(record.reply);
+                    default -> record.status.equals("refused") && Objects.equals(record.statusReason, record.reply);
+                };
+    }
 
-        /** The server cannot tell the generator's lag from link delay, so it excuses the refusals that delay causes. */
-        boolean isEligible() {
-            boolean refusedForDelay = "late".equals(record.reply) || "excessive_delay".equals(record.reply);
-            return isEligibleWithLag(
-                    refusedForDelay
-                            ? Math.max(0, record.promptReadLagUs - record.promptBackdateUs) + record.writeLagUs
-                            : 0);
-        }
+    /** The promise allows 0.1% for drift. An exact round trip has no slack for the drift of the server's own clock. */
+    private static boolean isImpossible(PlayerRound round) {
+        long exactMicros = round.record().exactRoundTripUs;
+        long boundMicros = exactMicros != 0 ? exactMicros + exactMicros / 1000 : round.computeReplyIntervalMicros();
+        return round.record().acceptedUs > boundMicros + ROUND_TRIP_TOLERANCE_MICROS + boundMicros / 1000;
+    }
 
-        private boolean isEligibleWithLag(long lagMicros) {
-            // The reply ends the interval because the first copy of the answer may have been lost with its connection.
-            long endAt = record.replyReadAt != 0 ? record.replyReadAt : Long.MAX_VALUE;
-            return isHonest()
-                    && (record.reply != null || player.leftAt == 0)
-                    && InjectedDelay.isTolerable(
-                            player, question.sentAt, endAt, record.promptDelayUs + record.uplinkDelayUs + lagMicros);
-        }
+    /** The flags of an answer past a fallen cutoff are not in the ruling. */
+    private static boolean mayBeUnverified(PlayerRound round) {
+        return round.record().exactRoundTripUs == 0
+                && (round.hasFlag("unverified_round_trip")
+                        || (round.entry() == null && round.player().connectionCount > 1));
+    }
 
-        String describeFailure(String text) {
-            return ("room %s question %d player %s (%s, %s, %d connections): %s; reported_us=%d reply=%s status=%s"
-                            + " injected_us=%d+%d generator_lag_us=%d+%d;"
-                            + " ms after the question: prompt read %s, answer written %s,"
-                            + " reply read %s, room's first ruling %s")
-                    .formatted(
-                            room.roomId,
-                            question.round,
-                            player.playerId,
-                            player.link,
-                            player.honesty,
-                            player.connectionCount,
-                            text,
-                            record.reportedUs,
-                            record.reply,
-                            record.status,
-                            record.promptDelayUs,
-                            record.uplinkDelayUs,
-                            record.promptReadLagUs,
-                            record.writeLagUs,
-                            formatTime(record.promptReadAt),
-                            formatTime(record.writtenAt),
-                            formatTime(record.replyReadAt),
-                            formatTime(closedAt));
-        }
-
-        /** Returns whether the room played a whole later question while the player was reconnecting, long before they left. */
-        private boolean hadTimeToRejoin() {
-            return room.questions.stream()
-                    .filter(later -> later.round > question.round
-                            && later.sentAt > player.lastConnectedAt
-                            && later.sentAt < player.leftAt)
-                    .mapToLong(later -> room.findFirstRulingReadAt(later.round))
-                    .anyMatch(readAt -> readAt != 0 && readAt + DELIVERY_GRACE_MICROS < player.leftAt);
-        }
-
-        /** A join is followed by the latest ruling only, so a long interruption can skip one. */
-        private boolean wasDisconnectedUntilNextRuling() {
-            return room.questions.stream()
-                    .filter(next -> next.round == question.round + 1)
-                    .anyMatch(next -> player.interruptions.stream()
-                            .anyMatch(interruption ->
-                                    interruption.startAt() < next.openedAt && interruption.endAt() > next.sentAt));
-        }
-
-        private boolean isImpossible() {
-            // The prompt bounds the start because the host may be on another machine, whose clock differs.
-            long intervalMicros =
-                    record.replyReadAt - Math.min(question.sentAt, record.promptReadAt - record.elapsedUs);
-            return record.reportedUs > intervalMicros + ROUND_TRIP_TOLERANCE_MICROS + intervalMicros / 1000;
-        }
-
-        /** The flags of an answer past a fallen cutoff are not in the ruling. */
-        private boolean mayBeUnverified() {
-            return hasFlag("unverified_round_trip") || (entry == null && player.connectionCount > 1);
-        }
-
-        private boolean isHonest() {
-            return player.honesty == Honesty.HONEST
-                    && isWithinLimits(ruling.cutoffUs())
-                    && (certainlySeated || !"not_eligible".equals(record.reply));
-        }
-
-        private boolean isWithinLimits(long cutoffMicros) {
-            return record.answered
-                    && record.reportedUs >= rules.minReactionMicros()
-                    && record.reportedUs <= cutoffMicros
-                    && !isExcluded();
-        }
-
-        private boolean isExcluded() {
-            return rules.excludedPlayers().contains(player.playerId);
-        }
-
-        private boolean isAccepted() {
-            return record.hasReceipt() || entry != null;
-        }
-
-        private boolean hasFlag(String flag) {
-            return entry != null && entry.flags().contains(flag);
-        }
-
-        private void countIf(boolean condition, Counter counter) {
-            if (condition) {
-                findings.addCount(player.link, counter, 1);
-            }
-        }
-
-        private void addViolation(Violation kind, String text) {
-            findings.addViolation(kind, describeFailure(text));
-        }
-
-        private String formatTime(long time) {
-            return time == 0 ? "never" : String.valueOf((time - question.sentAt) / 1000);
-        }
+    private void addViolation(PlayerRound round, Violation kind, String text) {
+        findings.addViolation(kind, round.describeFailure(text));
     }
 }

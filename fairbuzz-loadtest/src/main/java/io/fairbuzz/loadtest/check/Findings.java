@@ -17,17 +17,28 @@ public final class Findings {
         /** Honest and within the question's limits. */
         HONEST_ANSWERS,
         ELIGIBLE_ANSWERS,
+        /** Includes the honest players on an eligible link who never got the prompt. */
         ELIGIBLE_REFUSED,
+        /** Like {@link #ELIGIBLE_REFUSED}, in a ruling that reports the wall-time limit. Not a failure. */
+        MISSED_AT_WALL_TIME_LIMIT,
         /** Refused, and not eligible only because the generator's own lag added to the injected delay. */
         REFUSED_AFTER_GENERATOR_LAG,
         HONEST_REFUSED,
         /** Flagged {@code unexplained_delay}. */
         HONEST_FLAGGED,
+        HONEST_WINNERS,
+        HONEST_WINNERS_FLAGGED,
+        HONEST_WINNERS_VERIFIED,
         /** Accepted answers of {@code under_report} and {@code inflate_rtt} players. */
         UNDER_REPORT_ACCEPTED,
         UNDER_REPORT_FLAGGED,
+        /** Wins by such players whose true reaction was slower than the runner-up's. */
+        UNDER_REPORT_WINNERS,
+        UNDER_REPORT_WINNERS_FLAGGED,
         OVER_REPORT_ACCEPTED,
         UNVERIFIED_ROUND_TRIP,
+        /** Players whose seat was refused explicitly under overload, at least once. Not a failure. */
+        SEATS_REFUSED,
         /** Connection attempts after each player's first. */
         RECONNECTIONS,
         /** Times that a due hedge was postponed by 500 ms because of the generator's own read backlog. */
@@ -37,6 +48,7 @@ public final class Findings {
     public Map<Violation, Long> violations = new TreeMap<>();
     public long wrongWinnerCount;
     public long rulingCount;
+    public long wallTimeLimitCount;
 
     /** Replicas that did not return a ruling, for example because the node was down. */
     public long unreadReplicaCount;
@@ -51,6 +63,7 @@ public final class Findings {
         other.violations.forEach((kind, count) -> violations.merge(kind, count, Long::sum));
         wrongWinnerCount += other.wrongWinnerCount;
         rulingCount += other.rulingCount;
+        wallTimeLimitCount += other.wallTimeLimitCount;
         unreadReplicaCount += other.unreadReplicaCount;
         other.linkCounts.forEach((link, counts) -> counts.forEach((counter, count) -> addCount(link, counter, count)));
         other.refusalCounts.forEach((reason, count) -> refusalCounts.merge(reason, count, Long::sum));

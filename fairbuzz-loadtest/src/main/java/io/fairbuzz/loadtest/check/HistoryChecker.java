@@ -4,25 +4,33 @@ import io.fairbuzz.loadtest.history.PlayerRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord.RulingRead;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.QuestionRules;
+import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.Ruling;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 
 /** Checks the complete history of a room. */
 public final class HistoryChecker {
     private HistoryChecker() {}
 
-    public static void checkRoom(RoomHistory room, QuestionRules rules, Findings findings) {
+    /** {@code rulesByRound} returns the rules that the host sent for a round. */
+    public static void checkRoom(RoomHistory room, IntFunction<QuestionRules> rulesByRound, Findings findings) {
         for (PlayerRecord player : room.players) {
             String prefix = "room " + room.roomId + " player " + player.playerId + ": ";
             player.protocolErrors.forEach(error -> findings.addViolation(Violation.PROTOCOL_ERROR, prefix + error));
-            if (player.welcomeReadAt == 0 && player.leftAt == 0) {
+            if (player.welcomeReadAt == 0 && player.leftAt == 0 && player.seatRefusalCount == 0) {
                 findings.addViolation(Violation.MISSING_DELIVERY, prefix + "no welcome");
             }
             findings.addCount(player.link, Findings.Counter.RECONNECTIONS, Math.max(0, player.connectionCount - 1));
+            findings.addCount(player.link, Findings.Counter.SEATS_REFUSED, Math.min(1, player.seatRefusalCount));
             findings.addCount(player.link, Findings.Counter.POSTPONED_HEDGES, player.postponedHedgeCount);
         }
-        room.questions.forEach(question -> checkQuestion(room, question, rules, findings));
+        room.questions.forEach(question -> checkQuestion(room, question, rulesByRound.apply(question.round), findings));
     }
 
     private static void checkQuestion(
@@ -41,6 +49,7 @@ public final class HistoryChecker {
             return;
         }
         findings.rulingCount++;
+        findings.wallTimeLimitCount += question.closure.reportsWallTimeLimit() ? 1 : 0;
         if (!ruling.roomId().equals(room.roomId) || ruling.question() != question.round) {
             violations.accept(
                     Violation.CHANGED_RULING, "read question " + ruling.question() + " of " + ruling.roomId());
@@ -63,6 +72,20 @@ public final class HistoryChecker {
             violations.accept(Violation.CHANGED_RULING, "bytes differ: " + question.reads);
         }
         RulingChecker.checkRuling(ruling, rules, violations);
-        new AnswerChecker(room, question, ruling, rules, findings).checkPlayers();
+        RuledQuestion ruled = RuledQuestion.of(room, question, ruling, rules);
+        Map<String, RankingEntry> entries = new HashMap<>();
+        ruling.ranking().forEach(entry -> entries.putIfAbsent(entry.playerId(), entry));
+        AnswerChecker answerChecker = new AnswerChecker(ruled, findings);
+        DeliveryChecker deliveryChecker = new DeliveryChecker(ruled, findings);
+        FairnessChecker fairnessChecker = new FairnessChecker(ruled, findings);
+        for (PlayerRecord player : room.players) {
+            RoundRecord record = Objects.requireNonNullElseGet(player.findRound(question.round), RoundRecord::new);
+            PlayerRound round = new PlayerRound(ruled, player, record, entries.remove(player.playerId));
+            deliveryChecker.checkPlayer(round);
+            answerChecker.checkPlayer(round);
+            fairnessChecker.checkPlayer(round);
+        }
+        entries.values()
+                .forEach(entry -> violations.accept(Violation.INVALID_ANSWER_ACCEPTED, "unknown player in " + entry));
     }
 }

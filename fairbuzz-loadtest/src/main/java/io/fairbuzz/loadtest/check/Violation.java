@@ -20,6 +20,12 @@ public enum Violation {
     IMPOSSIBLE_TIME_ACCEPTED,
     /** An answer was accepted that is outside the question's limits, or that the player did not send. */
     INVALID_ANSWER_ACCEPTED,
+    /** The reason of a refusal contradicts what the player did. */
+    FALSE_REFUSAL_REASON,
+    /** An understated time that the server promises to refuse or flag was ranked without a flag. */
+    UNFLAGGED_UNDERSTATEMENT,
+    /** The winner is verified despite the wall-time limit, or a true reaction over 50 ms slower than the runner-up's. */
+    WRONGLY_VERIFIED_WINNER,
     /** Copies of one answer got different replies. */
     INCONSISTENT_REPLY,
     /** A question did not open, or a welcome, a prompt or a ruling did not reach a player. */

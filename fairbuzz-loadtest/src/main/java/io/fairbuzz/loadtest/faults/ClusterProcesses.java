@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The node processes of a local cluster. Keeps each {@code pid} in the manifest current. Thread-safe. */
 public final class ClusterProcesses implements AutoCloseable {
@@ -92,16 +93,40 @@ public final class ClusterProcesses implements AutoCloseable {
 
     /** Returns the body of a 200 response, or nothing for another status or an unreachable node. */
     private Optional<byte[]> fetchBody(NodeProcess node, String route) throws InterruptedException {
+        return sendRequest(node, "GET", route)
+                .filter(response -> response.statusCode() == 200)
+                .map(HttpResponse::body);
+    }
+
+    /** Starts or cancels a drain, with retries. Returns false if the cluster refuses it. */
+    boolean setDraining(NodeProcess target, boolean draining) throws IOException, InterruptedException {
+        String route = "/v1/cluster/nodes/" + target.getNodeId() + "/drain";
+        AtomicInteger attemptCount = new AtomicInteger();
+        AtomicInteger status = new AtomicInteger();
+        Polling.waitUntil(
+                () -> {
+                    NodeProcess node = nodes.get(attemptCount.getAndIncrement() % nodes.size());
+                    sendRequest(node, draining ? "PUT" : "DELETE", route)
+                            .ifPresent(response -> status.set(response.statusCode()));
+                    return status.get() / 100 == 2 || status.get() == 409;
+                },
+                "status 204 or 409 from " + route,
+                READY_TIMEOUT);
+        return status.get() != 409;
+    }
+
+    private Optional<HttpResponse<byte[]>> sendRequest(NodeProcess node, String method, String route)
+            throws InterruptedException {
         if (!node.isRunning()) {
             return Optional.empty();
         }
         HttpRequest request = HttpRequest.newBuilder(node.getHttpUrl().resolve(route))
                 .header("Authorization", "Bearer " + apiKey)
                 .timeout(REQUEST_TIMEOUT)
+                .method(method, HttpRequest.BodyPublishers.noBody())
                 .build();
         try {
-            HttpResponse<byte[]> response = httpClient.send(request, HttpResponse.BodyHandlers.ofByteArray());
-            return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
+            return Optional.of(httpClient.send(request, HttpResponse.BodyHandlers.ofByteArray()));
         } catch (IOException unreachable) {
             return Optional.empty();
         }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param offsetMs delay from the start of {@code round}, or from {@code trigger} if there is one. A negative offset
  *     from a trigger acts as 0.
  * @param durationMs time until the fault is undone or the node is restarted
+ * @param share the share of the connections that {@code stall_clients} or {@code reset_clients} affects
  * @param singleDiskLoss if a node has not yet recovered from a lost disk, a disk loss hits that node in place of {@code
  *     target}, because durability assumes that only a minority of disks is lost. Set in random schedules.
  */
@@ -24,10 +25,15 @@ public record Fault(
         @JsonProperty("duration_ms") long durationMs,
 
         @JsonProperty("trigger") @Nullable Trigger trigger,
+        @JsonProperty("share") double share,
         @JsonIgnore boolean singleDiskLoss) {
 
     public Fault(int round, long offsetMs, Action action, Target target, long durationMs, @Nullable Trigger trigger) {
-        this(round, offsetMs, action, target, durationMs, trigger, false);
+        this(round, offsetMs, action, target, durationMs, trigger, 1, false);
+    }
+
+    Fault withAction(Action newAction) {
+        return new Fault(round, offsetMs, newAction, target, durationMs, trigger, share, singleDiskLoss);
     }
 
     boolean isDiskLoss() {
@@ -56,7 +62,20 @@ public record Fault(
         /** SIGKILL, then a restart with an empty data directory. */
         WIPE_DISK,
         /** SIGKILL, then a restart with the data directory of two rounds earlier. */
-        RESTORE_OLD_DISK
+        RESTORE_OLD_DISK,
+        /** SIGTERM, then a restart, at the earliest when the process has exited. */
+        STOP,
+        /** A drain through the host API, then its cancellation. A {@link #STOP} if the cluster refuses to drain. */
+        DRAIN,
+        /** A proxy holds the traffic of a share of the players' connections; with a share of 1, also of new ones. */
+        STALL_CLIENTS,
+        /** A proxy resets a share of the players' connections, once. */
+        RESET_CLIENTS;
+
+        /** Returns whether the action is that of a proxy, which is in front of every node if the target is ANY. */
+        public boolean isProxyFault() {
+            return this == STALL_CLIENTS || this == RESET_CLIENTS;
+        }
     }
 
     public enum Target implements JsonEnum {

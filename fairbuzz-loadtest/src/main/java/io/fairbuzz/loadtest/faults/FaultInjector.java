@@ -49,6 +49,8 @@ public final class FaultInjector implements Closeable {
     /** Polled in the background, so that no request lies between a trigger and its fault. */
     private volatile @Nullable NodeProcess lastKnownPrimary;
 
+    private Consumer<ProxyFault> proxyFaultListener = _ -> {};
+
     /** One element for each disk loss whose node has not been ready since. Guarded by this. */
     private final List<NodeProcess> unrecoveredNodes = new ArrayList<>();
 
@@ -73,6 +75,11 @@ public final class FaultInjector implements Closeable {
             cluster.restartAll();
         }
         return injector;
+    }
+
+    /** {@code listener} applies the faults of the players' connections. Call this before {@link #start}. */
+    public void setProxyFaultListener(Consumer<ProxyFault> listener) {
+        proxyFaultListener = listener;
     }
 
     /**
@@ -163,13 +170,23 @@ public final class FaultInjector implements Closeable {
                 : getFirstRulingNanos(fault.round()).get();
         sleepUntil(originNanos + TimeUnit.MILLISECONDS.toNanos(fault.offsetMs()));
 
-        List<NodeProcess> nodes =
-                fault.action() == Action.KILL_ALL ? cluster.getNodes() : List.of(selectNode(fault, target.get()));
+        boolean hitsAllNodes = fault.action() == Action.KILL_ALL
+                || (fault.action().isProxyFault() && fault.target() == Fault.Target.ANY);
+        List<NodeProcess> nodes = hitsAllNodes ? cluster.getNodes() : List.of(selectNode(fault, target.get()));
         for (NodeProcess node : nodes) {
             node.checkNoUnexpectedExit();
         }
         long injectedNanos = System.nanoTime();
         long injectedAtMs = TimeUnit.NANOSECONDS.toMillis(injectedNanos - roundStartNanos);
+        if (fault.action().isProxyFault()) {
+            proxyFaultListener.accept(new ProxyFault(
+                    faults.indexOf(fault),
+                    fault,
+                    hitsAllNodes ? null : nodes.getFirst().getNodeId()));
+        } else if (fault.action() == Action.DRAIN && !cluster.setDraining(nodes.getFirst(), true)) {
+            progress.accept("The cluster has too few nodes to drain " + nodes + ", so that node is stopped instead");
+            fault = fault.withAction(Action.STOP);
+        }
         try {
             for (NodeProcess node : nodes) {
                 applyAction(fault.action(), node, images.get(node));
@@ -208,6 +225,8 @@ public final class FaultInjector implements Closeable {
             case PAUSE -> node.pause();
             case PARTITION -> network.isolateNode(node);
             case KILL, KILL_ALL -> node.kill();
+            case STOP -> node.stop();
+            case DRAIN, STALL_CLIENTS, RESET_CLIENTS -> {}
             case WIPE_DISK -> {
                 node.kill();
                 node.wipeDisk();
@@ -224,7 +243,9 @@ public final class FaultInjector implements Closeable {
         switch (action) {
             case PAUSE -> node.resume();
             case PARTITION -> network.reconnectNode(node);
-            case KILL, KILL_ALL, WIPE_DISK, RESTORE_OLD_DISK -> node.restart();
+            case KILL, KILL_ALL, WIPE_DISK, RESTORE_OLD_DISK, STOP -> node.restart();
+            case DRAIN -> cluster.setDraining(node, false);
+            case STALL_CLIENTS, RESET_CLIENTS -> {}
         }
     }
 

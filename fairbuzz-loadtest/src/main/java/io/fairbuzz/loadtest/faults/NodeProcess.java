@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -102,19 +103,35 @@ public final class NodeProcess {
     }
 
     /** Sends SIGKILL, without waiting for the exit. */
-    public synchronized void kill() {
+    public void kill() {
+        endProcess(ProcessHandle::destroyForcibly);
+    }
+
+    /** Sends SIGTERM, without waiting for the exit. Otherwise it counts as a {@link #kill}. */
+    public void stop() {
+        endProcess(ProcessHandle::destroy);
+    }
+
+    private synchronized void endProcess(Consumer<ProcessHandle> signalSender) {
         if (killCount++ == 0 && process != null) {
             killedCpuTime = killedCpuTime.plus(process.info().totalCpuDuration().orElse(Duration.ZERO));
-            process.destroyForcibly();
+        }
+        if (process != null) {
+            signalSender.accept(process);
         }
     }
 
     /** Undoes one {@link #kill}, without waiting for readiness. */
-    public synchronized void restart() throws IOException, InterruptedException {
+    public void restart() throws IOException, InterruptedException {
+        // The wait holds no lock, because a paused process handles SIGTERM only after resume().
+        waitUntilExited();
+        startAfterLastKill();
+    }
+
+    private synchronized void startAfterLastKill() throws IOException, InterruptedException {
         if (--killCount > 0) {
             return;
         }
-        waitUntilExited();
         Process child = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogPath().toFile()))

@@ -23,11 +23,20 @@ public final class RandomFaults {
             Target target = drawElement(random, Target.values());
             // Squaring favors durations near the election timeout, where an election races with the recovery.
             long durationMs = Math.round(Math.pow(random.nextDouble(0.1, 1), 2) * (double) roundIntervalMs / 2);
+            double share = action.isProxyFault() && random.nextBoolean() ? random.nextInt(1, 10) / 10.0 : 1;
             faults.add(
                     random.nextInt(4) == 0
                             ? new Fault(
-                                    round, random.nextLong(5), action, target, durationMs, Trigger.FIRST_RANKING, true)
-                            : new Fault(round, random.nextLong(-100, 900), action, target, durationMs, null, true));
+                                    round,
+                                    random.nextLong(5),
+                                    action,
+                                    target,
+                                    durationMs,
+                                    Trigger.FIRST_RANKING,
+                                    share,
+                                    true)
+                            : new Fault(
+                                    round, random.nextLong(-100, 900), action, target, durationMs, null, share, true));
         }
         return List.copyOf(faults);
     }

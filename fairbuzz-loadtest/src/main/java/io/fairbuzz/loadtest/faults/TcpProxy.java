@@ -10,6 +10,8 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.StandardSocketOptions;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -19,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * retransmission. Thread-safe.
  */
 public final class TcpProxy implements Closeable {
-    private static final int BUFFER_BYTES = 64 * 1024;
+    private static final int BUFFER_BYTES = 16 * 1024;
     private static final int ACCEPT_BACKLOG = 1024;
     private static final Duration TARGET_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -31,6 +33,7 @@ public final class TcpProxy implements Closeable {
 
     private volatile ServerSocket listener;
     private int blockCount;
+    private final List<InetAddress> blockedSources = new ArrayList<>();
 
     public TcpProxy(int targetPort) throws IOException {
         targetAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort);
@@ -55,8 +58,18 @@ public final class TcpProxy implements Closeable {
         notifyAll();
     }
 
-    private synchronized void waitUntilUnblocked() throws InterruptedException {
-        while (blockCount > 0 && !portReservation.isClosed()) {
+    /** Like {@link #block}, for the connections from {@code address} only. */
+    synchronized void blockSource(InetAddress address) {
+        blockedSources.add(address);
+    }
+
+    synchronized void unblockSource(InetAddress address) {
+        blockedSources.remove(address);
+        notifyAll();
+    }
+
+    private synchronized void waitUntilUnblocked(InetAddress sourceAddress) throws InterruptedException {
+        while ((blockCount > 0 || blockedSources.contains(sourceAddress)) && !portReservation.isClosed()) {
             wait();
         }
     }
@@ -102,10 +115,10 @@ public final class TcpProxy implements Closeable {
         try (source;
                 Socket target = new Socket()) {
             try {
-                waitUntilUnblocked();
+                waitUntilUnblocked(source.getInetAddress());
                 target.connect(targetAddress);
                 Thread.startVirtualThread(() -> forwardToTarget(source, target));
-                forwardBytes(target, source);
+                forwardBytes(target, source, source.getInetAddress());
             } finally {
                 updateListener();
             }
@@ -118,23 +131,24 @@ public final class TcpProxy implements Closeable {
 
     private void forwardToTarget(Socket source, Socket target) {
         try (target) {
-            forwardBytes(source, target);
+            forwardBytes(source, target, source.getInetAddress());
         } catch (IOException | InterruptedException ignored) {
             // The source reset the connection. Closing the target also ends the opposite direction.
         }
     }
 
-    private void forwardBytes(Socket input, Socket output) throws IOException, InterruptedException {
+    private void forwardBytes(Socket input, Socket output, InetAddress sourceAddress)
+            throws IOException, InterruptedException {
         byte[] buffer = new byte[BUFFER_BYTES];
         try {
             output.setTcpNoDelay(true);
             InputStream stream = input.getInputStream();
             for (int length = stream.read(buffer); length >= 0; length = stream.read(buffer)) {
-                waitUntilUnblocked();
+                waitUntilUnblocked(sourceAddress);
                 output.getOutputStream().write(buffer, 0, length);
             }
         } finally {
-            waitUntilUnblocked();
+            waitUntilUnblocked(sourceAddress);
         }
     }
 

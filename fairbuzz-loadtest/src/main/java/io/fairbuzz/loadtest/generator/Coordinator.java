@@ -49,6 +49,7 @@ public record Coordinator(
             long startAt = RunClock.getTimeMicros() + computeLeadMicros(workload);
             workers.sendLine(String.valueOf(startAt));
             if (injector != null) {
+                injector.setProxyFaultListener(workers::sendProxyFault);
                 injector.start(
                         RunClock.convertToNanoTime(startAt),
                         Duration.ofNanos(workload.roundIntervalMicros() * 1000),

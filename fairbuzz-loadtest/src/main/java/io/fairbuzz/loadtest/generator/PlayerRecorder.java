@@ -1,8 +1,8 @@
 package io.fairbuzz.loadtest.generator;
 
-import io.fairbuzz.loadtest.check.InjectedDelay;
+import io.fairbuzz.loadtest.history.Interruption;
 import io.fairbuzz.loadtest.history.PlayerRecord;
-import io.fairbuzz.loadtest.history.PlayerRecord.Interruption;
+import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.link.DelayedConnection;
 import io.fairbuzz.loadtest.link.LinkObserver;
@@ -16,6 +16,7 @@ import java.util.function.IntConsumer;
 final class PlayerRecorder implements LinkObserver {
     private static final long INFLATE_RTT_MICROS = 700_000;
     private static final long READ_BACKLOG_MICROS = 250_000;
+    private static final int MAX_AWAITED_SEAT_REFUSAL_COUNT = 10;
 
     private final PlayerRecord player;
     private final PlayerLoop loop;
@@ -23,6 +24,8 @@ final class PlayerRecorder implements LinkObserver {
 
     /** The start of the injected reconnection in progress, or 0. */
     private long injectedDisconnectAt;
+
+    private Interruption.Cause disconnectCause = Interruption.Cause.SERVICE;
 
     /** The first connection attempt since the last welcome, or 0. */
     private long connectStartedAt;
@@ -34,16 +37,15 @@ final class PlayerRecorder implements LinkObserver {
         this.rulingListener = rulingListener;
     }
 
-    void recordInjectedDisconnect() {
-        if (injectedDisconnectAt == 0) {
-            injectedDisconnectAt = loop.getTimeMicros();
-        } else {
+    void recordInjectedDisconnect(Interruption.Cause cause) {
+        long nowMicros = loop.getTimeMicros();
+        if (injectedDisconnectAt != 0) {
             // The abandoned attempt is injected delay too.
-            long nowMicros = loop.getTimeMicros();
             player.interruptions.add(
-                    new Interruption(injectedDisconnectAt, nowMicros, nowMicros - injectedDisconnectAt));
-            injectedDisconnectAt = nowMicros;
+                    Interruption.ofStall(injectedDisconnectAt, nowMicros, nowMicros - injectedDisconnectAt));
         }
+        injectedDisconnectAt = nowMicros;
+        disconnectCause = cause;
     }
 
     void recordLeave() {
@@ -69,9 +71,12 @@ final class PlayerRecorder implements LinkObserver {
 
     @Override
     public long getHoldMicros(ClientMessage message) {
-        return player.honesty == Honesty.INFLATE_RTT && !(message instanceof ClientMessage.Answer)
-                ? INFLATE_RTT_MICROS
-                : 0;
+        return message instanceof ClientMessage.Answer ? 0 : getControlHoldMicros();
+    }
+
+    @Override
+    public long getControlHoldMicros() {
+        return player.honesty == Honesty.INFLATE_RTT ? INFLATE_RTT_MICROS : 0;
     }
 
     @Override
@@ -85,8 +90,7 @@ final class PlayerRecorder implements LinkObserver {
         long readLagMicros = loop.getReadLagMonitor().computeReadLagMicros(readAt);
         recordStall(readAt, delayMicros);
         switch (message) {
-            case ServerMessage.Welcome _ ->
-                recordWelcome(readAt, readAt + delayMicros, connection.getJoinDelayMicros());
+            case ServerMessage.Welcome _ -> recordWelcome(readAt, readAt + delayMicros, connection);
             case ServerMessage.Prompt prompt -> {
                 RoundRecord record = player.getOrCreateRound(prompt.question());
                 if (record.promptReadAt == 0) {
@@ -103,11 +107,8 @@ final class PlayerRecorder implements LinkObserver {
                     record.lowestCutoffUs = cutoff.cutoffMicros();
                 }
             }
-            case ServerMessage.Receipt receipt -> {
-                RoundRecord record = player.getOrCreateRound(receipt.question());
-                record.recordReply(RoundRecord.RECEIPT, readAt);
-                record.replyInconsistent |= !record.answered || receipt.reactionMicros() != record.reportedUs;
-            }
+            case ServerMessage.Receipt receipt ->
+                player.getOrCreateRound(receipt.question()).recordReceipt(receipt.reactionMicros(), readAt);
             case ServerMessage.Refusal refusal ->
                 player.getOrCreateRound(refusal.question()).recordReply(refusal.reason(), readAt);
             case ServerMessage.Ruling ruling -> {
@@ -163,6 +164,20 @@ final class PlayerRecorder implements LinkObserver {
         }
     }
 
+    @Override
+    public void onServerClose(int closeCode, String reason) {
+        if (player.welcomeReadAt == 0
+                && reason.equals("overloaded")
+                && ++player.seatRefusalCount == MAX_AWAITED_SEAT_REFUSAL_COUNT) {
+            loop.joinNextPlayer();
+        }
+    }
+
+    /** Returns whether the run goes on without waiting for this player's seat. The player keeps trying. */
+    boolean isSeatRefused() {
+        return player.welcomeReadAt == 0 && player.seatRefusalCount >= MAX_AWAITED_SEAT_REFUSAL_COUNT;
+    }
+
     private void recordLoopStall(RoundRecord record, long readAt) {
         record.loopStallUs =
                 Math.max(record.loopStallUs, loop.getReadLagMonitor().computeStallMicros(readAt));
@@ -177,26 +192,29 @@ final class PlayerRecorder implements LinkObserver {
         }
     }
 
-    private void recordWelcome(long readAt, long deliveredAt, long injectedMicros) {
+    private void recordWelcome(long readAt, long deliveredAt, DelayedConnection connection) {
+        long injectedMicros = connection.getJoinDelayMicros();
         if (player.welcomeReadAt == 0) {
             player.welcomeReadAt = readAt;
             long holdMicros = player.honesty == Honesty.INFLATE_RTT ? INFLATE_RTT_MICROS : 0;
             player.joinLagUs = deliveredAt - player.joinStartedAt - injectedMicros - holdMicros;
-        } else if (injectedDisconnectAt != 0) {
-            player.interruptions.add(new Interruption(injectedDisconnectAt, deliveredAt, injectedMicros));
-        } else if (connectStartedAt != 0) {
-            // A reconnection that the generator did not cause is time lost to the server, unless the link is out.
-            boolean isOutage = injectedMicros > InjectedDelay.MAX_LINK_DELAY_MICROS;
-            player.interruptions.add(new Interruption(connectStartedAt, deliveredAt, isOutage ? injectedMicros : 0));
+        } else if (injectedDisconnectAt != 0 || connectStartedAt != 0) {
+            player.interruptions.add(new Interruption(
+                    disconnectCause,
+                    injectedDisconnectAt != 0 ? injectedDisconnectAt : connectStartedAt,
+                    deliveredAt,
+                    injectedMicros,
+                    connection.getPeakSetupRttMicros() - player.jitterUs));
         }
+        disconnectCause = Interruption.Cause.SERVICE;
         injectedDisconnectAt = 0;
         connectStartedAt = 0;
     }
 
     /** A one-way delay is an outage if a round trip at that speed exceeds {@code max_link_delay}. */
     private void recordStall(long sentAt, long delayMicros) {
-        if (2 * delayMicros > InjectedDelay.MAX_LINK_DELAY_MICROS) {
-            player.interruptions.add(new Interruption(sentAt, sentAt + delayMicros, 2 * delayMicros));
+        if (2 * delayMicros > RoomHistory.DEFAULT_MAX_LINK_DELAY_MICROS) {
+            player.interruptions.add(Interruption.ofStall(sentAt, sentAt + delayMicros, 2 * delayMicros));
         }
     }
 }

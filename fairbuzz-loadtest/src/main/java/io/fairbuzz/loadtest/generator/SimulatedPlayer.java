@@ -4,6 +4,9 @@ import io.fairbuzz.client.player.Connection;
 import io.fairbuzz.client.player.PlayerListener;
 import io.fairbuzz.client.player.PlayerSession;
 import io.fairbuzz.client.player.Scheduler;
+import io.fairbuzz.loadtest.faults.Fault;
+import io.fairbuzz.loadtest.faults.ProxyFault;
+import io.fairbuzz.loadtest.history.Interruption;
 import io.fairbuzz.loadtest.history.PlayerRecord;
 import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.link.DelayedConnection;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The behavior of one player. Only its {@link PlayerLoop} calls it, except where a method says otherwise. */
@@ -28,6 +32,9 @@ final class SimulatedPlayer implements PlayerListener {
     private static final long FIRST_DUPLICATE_MICROS = 50_000;
     private static final long OVER_REPORT_MICROS = 150_000;
     private static final long MAX_INITIAL_JOIN_DELAY_MICROS = 50_000;
+
+    /** A proxy that holds new connections too. */
+    private record TotalStall(Predicate<String> isBehindProxy, long endAt) {}
 
     private final PlayerPlan plan;
     private final Draws draws;
@@ -41,6 +48,7 @@ final class SimulatedPlayer implements PlayerListener {
     private final Scheduler ownClock;
     private final PlayerSession session;
     private final List<DelayedConnection> connections = new ArrayList<>(1);
+    private final List<TotalStall> totalStalls = new ArrayList<>(0);
     private volatile @Nullable String endpoint;
     private boolean welcomed;
     private boolean joinCancelled;
@@ -66,6 +74,7 @@ final class SimulatedPlayer implements PlayerListener {
         record.playerId = plan.playerId();
         record.playerKey = plan.key();
         record.link = link.getLinkClass().name();
+        record.jitterUs = link.getLinkClass().jitterMicros();
         record.honesty = traits.honesty();
         record.initial = plan.joinMicros() == PlayerPlan.INITIAL;
     }
@@ -116,19 +125,37 @@ final class SimulatedPlayer implements PlayerListener {
             if (event.disconnect()) {
                 scheduleIfActive(startAt + event.startMicros(), () -> {
                     connections.forEach(DelayedConnection::goSilent);
-                    injectReconnection();
+                    injectReconnection(Interruption.Cause.SILENT_LOSS);
                 });
             }
         }
     }
 
+    void applyProxyFault(ProxyFault proxyFault, Predicate<String> isBehindProxy, long endAt) {
+        Fault fault = proxyFault.fault();
+        boolean stalls = fault.action() == Fault.Action.STALL_CLIENTS;
+        if (stalls && fault.share() == 1) {
+            totalStalls.add(new TotalStall(isBehindProxy, endAt));
+        }
+        SplittableRandom random = draws.createRandom(Draws.Purpose.PROXY_FAULT, plan.key(), proxyFault.index());
+        for (DelayedConnection connection : connections) {
+            if (random.nextDouble() < fault.share() && isBehindProxy.test(connection.getEndpoint())) {
+                if (stalls) {
+                    connection.stallUntil(endAt);
+                } else {
+                    connection.reset();
+                }
+            }
+        }
+    }
+
     boolean hasJoinedIfInitial() {
-        return welcomed || !record.initial;
+        return welcomed || !record.initial || recorder.isSeatRefused();
     }
 
     /** Returns whether the player expects no further welcome, reply or ruling. */
     boolean isSettled() {
-        if (!isActive()) {
+        if (!isActive() || recorder.isSeatRefused()) {
             return true;
         }
         int lastRound = draws.workload().roundCount();
@@ -206,7 +233,7 @@ final class SimulatedPlayer implements PlayerListener {
             ownClock.scheduleAfter(LAST_DUPLICATE_MICROS, () -> session.resendSubmission(round.round));
         }
         if (draw.reconnect()) {
-            injectReconnection();
+            injectReconnection(Interruption.Cause.CLOSE);
         }
     }
 
@@ -234,11 +261,17 @@ final class SimulatedPlayer implements PlayerListener {
         recorder.recordConnectionAttempt();
         connections.removeIf(DelayedConnection::isClosed);
         connections.add(connector.openConnection(url, listener));
+        totalStalls.removeIf(stall -> stall.endAt() <= loop.getTimeMicros());
+        for (TotalStall stall : totalStalls) {
+            if (stall.isBehindProxy().test(url)) {
+                connections.getLast().stallUntil(stall.endAt());
+            }
+        }
         return connections.getLast();
     }
 
-    private void injectReconnection() {
-        recorder.recordInjectedDisconnect();
+    private void injectReconnection(Interruption.Cause cause) {
+        recorder.recordInjectedDisconnect(cause);
         session.reconnect();
     }
 

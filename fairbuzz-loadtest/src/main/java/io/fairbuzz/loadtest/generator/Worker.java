@@ -1,6 +1,7 @@
 package io.fairbuzz.loadtest.generator;
 
 import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.loadtest.faults.ProxyFault;
 import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.workload.Draws;
 import io.fairbuzz.loadtest.workload.PlayerPlan;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -165,6 +167,16 @@ final class Worker implements AutoCloseable {
         List<RoomHistory> histories = rooms.stream().map(RoomHost::getHistory).toList();
         histories.forEach(room -> room.players.removeIf(player -> player.joinStartedAt == 0 && !player.initial));
         return histories;
+    }
+
+    /** Any thread may call it. */
+    void applyProxyFault(ProxyFault proxyFault) {
+        Map<String, String> nodeIds = new ConcurrentHashMap<>();
+        String nodeId = proxyFault.nodeId();
+        Predicate<String> isBehindProxy = endpoint ->
+                nodeId == null || nodeId.equals(nodeIds.computeIfAbsent(endpoint, options.cluster()::describeEndpoint));
+        long endAt = RunClock.getTimeMicros() + proxyFault.fault().durationMs() * 1000;
+        visitPlayers(player -> player.applyProxyFault(proxyFault, isBehindProxy, endAt));
     }
 
     /** Any thread may call it. */

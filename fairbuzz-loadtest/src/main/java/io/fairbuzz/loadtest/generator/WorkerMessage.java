@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 })
 sealed interface WorkerMessage {
     enum Phase {
-        /** The worker then reads the start time of round 1 from its standard input. */
+        /** The worker then reads the start time of round 1 from its standard input, followed by proxy faults. */
         JOIN,
-        /** The worker then waits for a line on its standard input, which says that no fault is left. */
+        /** The worker then waits for an empty line on its standard input, which says that no fault is left. */
         PLAY,
         /** The worker has written its files. */
         CHECK

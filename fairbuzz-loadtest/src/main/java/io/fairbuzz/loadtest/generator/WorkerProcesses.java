@@ -2,6 +2,7 @@ package io.fairbuzz.loadtest.generator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fairbuzz.loadtest.faults.ProxyFault;
 import io.fairbuzz.loadtest.generator.WorkerMessage.Phase;
 import io.fairbuzz.protocol.host.HostJson;
 import java.io.IOException;
@@ -45,6 +46,14 @@ final class WorkerProcesses implements AutoCloseable {
     synchronized void sendLine(String line) throws IOException {
         for (Process process : processes) {
             process.outputWriter(UTF_8).append(line).append('\n').flush();
+        }
+    }
+
+    void sendProxyFault(ProxyFault fault) {
+        try {
+            sendLine(new String(HostJson.encode(fault), UTF_8));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 

@@ -3,6 +3,7 @@ package io.fairbuzz.loadtest.generator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fairbuzz.loadtest.check.Findings;
+import io.fairbuzz.loadtest.faults.ProxyFault;
 import io.fairbuzz.loadtest.generator.WorkerMessage.Phase;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import io.fairbuzz.protocol.host.HostJson;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,7 @@ import java.util.function.Consumer;
 
 /** The main routine of a worker process. */
 public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
+    private static final int COMPILER_NICE_VALUE = 19;
     private static final long JOIN_TIMEOUT_SECONDS = 180;
     private static final long STATUS_INTERVAL_MILLIS = 250;
     private static final long PROGRESS_INTERVAL_SECONDS = 5;
@@ -73,17 +76,31 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
             }
             WarmUp.waitUntilCompilerIsIdle();
             if (!options.loopCpus().isEmpty()) {
-                CompilerThreads.lowerPriority();
+                // Compilations must not preempt the pinned event loops.
+                ThreadPriorities.setNiceValue(
+                        ProcessHandle.current().pid(), COMPILER_NICE_VALUE, name -> name.contains(" CompilerThre"));
             }
             statusSender.run();
             sender.accept(new WorkerMessage.PhaseEnd(Phase.JOIN));
             long startAt = Long.parseLong(input.take());
+            CompletableFuture<Void> faultsEnd =
+                    CompletableFuture.runAsync(() -> applyProxyFaults(input, worker), Thread::startVirtualThread);
             worker.playRounds(startAt);
             statusSender.run();
             sender.accept(new WorkerMessage.PhaseEnd(Phase.PLAY));
-            input.take();
+            faultsEnd.join();
             writeResults(worker, startAt);
             sender.accept(new WorkerMessage.PhaseEnd(Phase.CHECK));
+        }
+    }
+
+    private static void applyProxyFaults(BlockingQueue<String> input, Worker worker) {
+        try {
+            for (String line = input.take(); !line.isEmpty(); line = input.take()) {
+                worker.applyProxyFault(HostJson.decode(line.getBytes(UTF_8), ProxyFault.class));
+            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
         }
     }
 

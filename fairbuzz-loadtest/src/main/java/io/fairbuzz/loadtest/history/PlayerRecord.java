@@ -7,16 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The history of one player. Only the player's event loop writes it. */
 public final class PlayerRecord {
-    /**
-     * An interval in which the generator kept the player from the server.
-     *
-     * @param injectedUs the injected delay of a reconnection, or the RTT of a stalled link
-     */
-    public record Interruption(long startAt, long endAt, long injectedUs) {}
 
     public String playerId = "";
     public long playerKey;
     public String link = "";
+    public long jitterUs;
     public @Nullable Honesty honesty;
 
     /** Whether the player joins before round 1. */
@@ -36,6 +31,9 @@ public final class PlayerRecord {
 
     /** The time at which close code 1000 was written. */
     public long leaveWrittenAt;
+
+    /** The number of joins that the server refused explicitly because it was overloaded. */
+    public int seatRefusalCount;
 
     /** The number of connection attempts, including the first. */
     public int connectionCount;

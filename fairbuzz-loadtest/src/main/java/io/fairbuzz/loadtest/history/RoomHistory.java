@@ -7,6 +7,9 @@ import java.util.TreeSet;
 
 /** The history of one room, or one worker's part of it. */
 public final class RoomHistory {
+    public static final long DEFAULT_MAX_LINK_DELAY_MICROS = 3_000_000;
+
+    public long maxLinkDelayUs = DEFAULT_MAX_LINK_DELAY_MICROS;
     public int roomIndex;
     public String roomId = "";
 

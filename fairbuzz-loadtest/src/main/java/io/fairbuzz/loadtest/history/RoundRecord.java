@@ -1,5 +1,6 @@
 package io.fairbuzz.loadtest.history;
 
+import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,27 @@ public final class RoundRecord {
     public long trueReactionUs;
     public long reportedUs;
     public @Nullable String choice;
+
+    /** Replaces the player's honesty for this round, unless it is null. */
+    public @Nullable Honesty honesty;
+
+    /** The time in a second, different answer, or 0 without one. */
+    public long conflictingUs;
+
+    /** Whether the player also sent an answer with a wrong stamp. */
+    public boolean forgedStamp;
+
+    /** Whether the player sent a pass as well as an answer. */
+    public boolean alsoPassed;
+
+    /** Whether a new session of the player, which knows nothing of the old one, began after the question was sent. */
+    public boolean newSession;
+
+    /** Whether the session that answered ended before it had a reply. */
+    public boolean replyAbandoned;
+
+    /** From the server writing the prompt to the answer arriving, if that is known and nothing disturbed it; else 0. */
+    public long exactRoundTripUs;
 
     /** The time at which the answer or the pass was written to a socket. */
     public long writtenAt;
@@ -56,7 +78,10 @@ public final class RoundRecord {
     /** {@link #RECEIPT} or the reason of a refusal. */
     public @Nullable String reply;
 
-    /** Two replies differed, or a receipt named another time than the reported one. */
+    /** The time in the receipt. */
+    public long acceptedUs;
+
+    /** Two replies differed. */
     public boolean replyInconsistent;
 
     public long rulingReadAt;
@@ -67,6 +92,7 @@ public final class RoundRecord {
     public long rulingFingerprint;
 
     public @Nullable String status;
+    public @Nullable String statusReason;
     public int rank;
     public long rankedUs;
 
@@ -83,7 +109,18 @@ public final class RoundRecord {
         return hash;
     }
 
+    public void recordReceipt(long reactionUs, long readAt) {
+        replyInconsistent |= hasReceipt() && reactionUs != acceptedUs;
+        acceptedUs = reactionUs;
+        recordReply(RECEIPT, readAt);
+    }
+
+    /** Ignores the refusal of a forged or a conflicting answer, which does not bind. */
     public void recordReply(String outcome, long readAt) {
+        if ((forgedStamp && outcome.equals("invalid_stamp"))
+                || (conflictingUs != 0 && outcome.equals("conflicting_retry"))) {
+            return;
+        }
         if (reply == null) {
             reply = outcome;
             replyReadAt = readAt;
@@ -100,11 +137,13 @@ public final class RoundRecord {
             rulingDelayUs = delayUs;
             rulingFingerprint = fingerprint;
             status = ruling.you().status().intern();
+            statusReason = ruling.you().reason();
             rank = ownRank;
             rankedUs = ownReactionUs;
         }
         rulingInconsistent |= fingerprint != rulingFingerprint
                 || !ruling.you().status().equals(status)
+                || !Objects.equals(ruling.you().reason(), statusReason)
                 || ownRank != rank
                 || ownReactionUs != rankedUs;
     }

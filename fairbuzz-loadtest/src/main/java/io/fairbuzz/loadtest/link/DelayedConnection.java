@@ -5,9 +5,13 @@ import io.fairbuzz.client.player.Scheduler;
 import io.fairbuzz.client.player.WebSocketConnection;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A connection whose frames are delayed in FIFO order in each direction. Opening it costs two round trips. */
+/**
+ * A connection whose frames, control frames included, are delayed in FIFO order in each direction. Opening it costs three round trips: TCP, TLS and the upgrade. A simulated proxy between the link and the socket can stall or reset it.
+ */
 public final class DelayedConnection implements Connection, Connection.Listener {
     /** The kernel's tick count lags while the virtual CPU that keeps it is descheduled. */
     private static final long BACKDATE_MARGIN_MICROS = 50_000;
@@ -15,18 +19,26 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     private final DelayedConnector link;
     private final Scheduler scheduler;
     private final Listener session;
+    private final String endpoint;
     private @Nullable Connection socket;
     private @Nullable ClientMessage deferredMessage;
     private long deferredDelayMicros;
     private long uplinkDueMicros = Long.MIN_VALUE;
     private long downlinkDueMicros = Long.MIN_VALUE;
     private long joinDelayMicros;
+    private long peakSetupRttMicros;
     private long backdateMicros;
     private boolean socketOpen;
     private boolean closed;
     private boolean silent;
 
-    DelayedConnection(DelayedConnector link, Listener session) {
+    /** The events that wait in the proxy, or null unless it is stalled. */
+    private @Nullable List<Runnable> stalledEvents;
+
+    private long stalledUntilMicros;
+
+    DelayedConnection(DelayedConnector link, String endpoint, Listener session) {
+        this.endpoint = endpoint;
         this.link = link;
         this.scheduler = link.scheduler();
         this.session = session;
@@ -35,6 +47,15 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     /** Returns the delay injected so far into the connection setup, the join and the welcome. */
     public long getJoinDelayMicros() {
         return joinDelayMicros;
+    }
+
+    /** Returns the longest of the three round trips of the setup. */
+    public long getPeakSetupRttMicros() {
+        return peakSetupRttMicros;
+    }
+
+    public String getEndpoint() {
+        return endpoint;
     }
 
     /** Returns how long before its read the injected delay of the latest frame began. */
@@ -64,13 +85,46 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         }
     }
 
-    /** One round trip precedes the real connect, so that a refusal costs one. The other follows in onOpen. */
-    void connectTo(String endpoint) {
-        scheduler.scheduleAfter(drawSetupRoundTrip(), () -> {
-            if (!closed && !silent) {
-                socket = link.transport().openConnection(endpoint, this);
+    /** Holds every event between the link and the socket until {@code endMicros}. That time is not link delay. */
+    public void stallUntil(long endMicros) {
+        if (stalledEvents == null) {
+            stalledEvents = new ArrayList<>();
+        } else if (endMicros <= stalledUntilMicros) {
+            return;
+        }
+        List<Runnable> events = stalledEvents;
+        stalledUntilMicros = endMicros;
+        scheduler.scheduleAt(endMicros, () -> {
+            if (stalledUntilMicros == endMicros) {
+                stalledEvents = null;
+                events.forEach(Runnable::run);
             }
         });
+    }
+
+    /** Ends an established connection at both ends without a close frame. Frames on the uplink are lost. */
+    public void reset() {
+        if (socket != null && !closed) {
+            if (stalledEvents != null) {
+                stalledEvents.clear();
+                stalledEvents = null;
+            }
+            closeSocket(ABNORMAL_CLOSURE);
+            onClose(ABNORMAL_CLOSURE);
+        }
+    }
+
+    /** One round trip precedes the real connect, so that a refusal costs one. The other two follow in onOpen. */
+    void startSetup() {
+        scheduler.scheduleAfter(drawSetupRoundTrip(), this::openSocket);
+    }
+
+    private void openSocket() {
+        if (stalledEvents != null) {
+            stalledEvents.add(this::openSocket);
+        } else if (!closed && !silent) {
+            socket = link.transport().openConnection(endpoint, this);
+        }
     }
 
     @Override
@@ -86,33 +140,48 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     @Override
     public void close(int closeCode) {
         closed = true;
-        scheduler.scheduleAt(advanceUplink(scheduler.getTimeMicros()), () -> {
-            if (!silent) {
-                if (socketOpen) {
-                    link.observer().onWriteClose(closeCode);
-                }
-                closeSocket(closeCode);
+        scheduler.scheduleAt(advanceUplink(scheduler.getTimeMicros()), () -> writeClose(closeCode));
+    }
+
+    @Override
+    public void onOpen() {
+        if (stalledEvents != null) {
+            stalledEvents.add(this::onOpen);
+            return;
+        }
+        socketOpen = true;
+        scheduler.scheduleAfter(drawSetupRoundTrip(), () -> {
+            if (socketOpen) {
+                downlinkDueMicros = Math.max(downlinkDueMicros, scheduler.getTimeMicros() + drawSetupRoundTrip());
+                scheduler.scheduleAt(downlinkDueMicros, session::onOpen);
             }
         });
     }
 
     @Override
-    public void onOpen() {
-        socketOpen = true;
-        downlinkDueMicros = scheduler.getTimeMicros() + drawSetupRoundTrip();
-        scheduler.scheduleAt(downlinkDueMicros, session::onOpen);
+    public void onControlPing(Runnable sendPong) {
+        if (stalledEvents != null) {
+            stalledEvents.add(() -> onControlPing(sendPong));
+        } else if (!silent && !closed) {
+            long deliveredMicros = advanceDownlink(scheduler.getTimeMicros() - measureBackdateMicros());
+            scheduler.scheduleAt(
+                    deliveredMicros + link.observer().getControlHoldMicros(),
+                    () -> scheduler.scheduleAt(advanceUplink(scheduler.getTimeMicros()), () -> writePong(sendPong)));
+        }
     }
 
     @Override
     public void onMessage(ServerMessage message) {
+        if (stalledEvents != null) {
+            stalledEvents.add(() -> onMessage(message));
+            return;
+        }
         if (silent || closed) {
             return;
         }
         // A ping is backdated too, because a prompt cannot overtake it.
-        boolean backdated = (message instanceof ServerMessage.Prompt || message instanceof ServerMessage.Ping)
-                && link.observer().hasReadBacklog();
-        backdateMicros = backdated && socket instanceof WebSocketConnection webSocket
-                ? Math.max(0, webSocket.measureInputAgeMicros() - BACKDATE_MARGIN_MICROS)
+        backdateMicros = message instanceof ServerMessage.Prompt || message instanceof ServerMessage.Ping
+                ? measureBackdateMicros()
                 : 0;
         long arrivalMicros = scheduler.getTimeMicros() - backdateMicros;
         long dueMicros = advanceDownlink(arrivalMicros);
@@ -129,11 +198,21 @@ public final class DelayedConnection implements Connection, Connection.Listener 
 
     @Override
     public void onClose(int closeCode) {
+        onClose(closeCode, "");
+    }
+
+    @Override
+    public void onClose(int closeCode, String reason) {
+        if (stalledEvents != null) {
+            stalledEvents.add(() -> onClose(closeCode, reason));
+            return;
+        }
         socketOpen = false;
         closed = true;
         scheduler.scheduleAt(advanceDownlink(scheduler.getTimeMicros()), () -> {
             if (!silent) {
-                session.onClose(closeCode);
+                link.observer().onServerClose(closeCode, reason);
+                session.onClose(closeCode, reason);
             }
         });
     }
@@ -163,7 +242,9 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     }
 
     private void writeMessage(ClientMessage message, long delayMicros, boolean hasSuccessor) {
-        if (socket != null && socketOpen && !silent) {
+        if (stalledEvents != null) {
+            stalledEvents.add(() -> writeMessage(message, delayMicros, false));
+        } else if (socket != null && socketOpen && !silent) {
             link.observer().onWrite(message, delayMicros);
             if (hasSuccessor && socket instanceof WebSocketConnection webSocket) {
                 webSocket.bufferMessage(message);
@@ -173,9 +254,36 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         }
     }
 
+    private void writePong(Runnable sendPong) {
+        writeDeferredMessage(true);
+        if (stalledEvents != null) {
+            stalledEvents.add(() -> writePong(sendPong));
+        } else if (!silent) {
+            sendPong.run();
+        }
+    }
+
+    private void writeClose(int closeCode) {
+        if (stalledEvents != null) {
+            stalledEvents.add(() -> writeClose(closeCode));
+        } else if (!silent) {
+            if (socketOpen) {
+                link.observer().onWriteClose(closeCode);
+            }
+            closeSocket(closeCode);
+        }
+    }
+
+    private long measureBackdateMicros() {
+        return link.observer().hasReadBacklog() && socket instanceof WebSocketConnection webSocket
+                ? Math.max(0, webSocket.measureInputAgeMicros() - BACKDATE_MARGIN_MICROS)
+                : 0;
+    }
+
     private long drawSetupRoundTrip() {
         long rttMicros = 2 * link.delay().drawOneWayMicros(scheduler.getTimeMicros());
         joinDelayMicros += rttMicros;
+        peakSetupRttMicros = Math.max(peakSetupRttMicros, rttMicros);
         return rttMicros;
     }
 

@@ -14,8 +14,8 @@ public record DelayedConnector(Connector transport, Scheduler scheduler, LinkDel
 
     @Override
     public DelayedConnection openConnection(String endpoint, Connection.Listener listener) {
-        DelayedConnection connection = new DelayedConnection(this, listener);
-        connection.connectTo(endpoint);
+        DelayedConnection connection = new DelayedConnection(this, endpoint, listener);
+        connection.startSetup();
         return connection;
     }
 }

@@ -24,11 +24,19 @@ public interface LinkObserver {
         return false;
     }
 
+    /** The end of the connection is about to reach the session. */
+    default void onServerClose(int closeCode, String reason) {}
+
     /** An open socket is about to be closed by the session. */
     default void onWriteClose(int closeCode) {}
 
     /** Returns for how long the client withholds {@code message} before it enters the link. */
     default long getHoldMicros(ClientMessage message) {
+        return 0;
+    }
+
+    /** Returns for how long the client withholds an RFC 6455 pong, which a page script cannot do. */
+    default long getControlHoldMicros() {
         return 0;
     }
 }

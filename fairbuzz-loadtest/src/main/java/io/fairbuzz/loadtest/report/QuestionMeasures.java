@@ -1,6 +1,6 @@
 package io.fairbuzz.loadtest.report;
 
-import io.fairbuzz.loadtest.check.InjectedDelay;
+import io.fairbuzz.loadtest.history.Interruption;
 import io.fairbuzz.loadtest.history.PlayerRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.RoomHistory;
@@ -90,7 +90,7 @@ final class QuestionMeasures {
         // No server may wait for an input that is delayed beyond max_link_delay.
         if (record != null
                 && record.writtenAt != 0
-                && record.promptDelayUs + record.uplinkDelayUs <= InjectedDelay.MAX_LINK_DELAY_MICROS) {
+                && record.promptDelayUs + record.uplinkDelayUs <= room.maxLinkDelayUs) {
             oracleCloseAt = Math.max(oracleCloseAt, computeEarliestSendAt(player, record) + record.uplinkDelayUs);
             if (player.honesty == Honesty.HONEST) {
                 lastHonestInputAt = Math.max(lastHonestInputAt, record.inputAt);
@@ -102,7 +102,8 @@ final class QuestionMeasures {
     private static long computeEarliestSendAt(PlayerRecord player, RoundRecord record) {
         long sentAt = record.writtenAt - record.uplinkDelayUs;
         return player.interruptions.stream()
-                .filter(interruption -> interruption.endAt() <= sentAt)
+                .filter(interruption ->
+                        interruption.cause() != Interruption.Cause.SERVICE && interruption.endAt() <= sentAt)
                 .mapToLong(interruption ->
                         Math.min(interruption.endAt(), interruption.startAt() + interruption.injectedUs()))
                 .reduce(record.inputAt, Math::max);

@@ -77,6 +77,12 @@ public record Report(ObjectNode json) {
         }
         lines.add(formatFields(
                 "rulings", "answers", "peak_answers_per_300ms", "reconnections", "postponed_hedges", "refusals"));
+        lines.add(formatFields(
+                "honest_winners",
+                "honest_winners_flagged",
+                "honest_winners_verified",
+                "wall_time_limit_rulings",
+                "seats_refused"));
         lines.add(formatFields("server_cpu_us_per_answer", "server_cores", "server_rss_mb"));
         if (!json.path("latencies_valid").asBoolean()) {
             lines.add("The latencies are invalid: the generator's own p99 lag exceeds 10 ms, or it postponed hedges.");
@@ -118,7 +124,9 @@ public record Report(ObjectNode json) {
         }
         json.put("wrong_winners", findings.wrongWinnerCount);
         json.set("examples", HostJson.MAPPER.valueToTree(findings.examples));
-        json.put("rulings", findings.rulingCount).put("unread_replicas", findings.unreadReplicaCount);
+        json.put("rulings", findings.rulingCount)
+                .put("wall_time_limit_rulings", findings.wallTimeLimitCount)
+                .put("unread_replicas", findings.unreadReplicaCount);
         for (Findings.Counter counter : Findings.Counter.values()) {
             json.put(formatName(counter), findings.sumCounts(counter));
         }

@@ -27,7 +27,7 @@ public final class Summary {
 
     /** Checks and measures the complete history of a room. */
     public void addRoom(RoomHistory room, Workload workload) {
-        HistoryChecker.checkRoom(room, workload.question(), findings);
+        HistoryChecker.checkRoom(room, _ -> workload.question(), findings);
         for (QuestionRecord question : room.questions) {
             QuestionMeasures measures = new QuestionMeasures(room, question);
             measures.getLatencies()

@@ -16,6 +16,7 @@ public record Draws(Workload workload) {
         HANDOFF,
         JITTER,
         LINK_EVENT,
+        PROXY_FAULT,
         SESSION
     }
 

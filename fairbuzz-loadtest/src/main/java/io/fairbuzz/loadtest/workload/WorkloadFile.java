@@ -276,16 +276,26 @@ public final class WorkloadFile {
     }
 
     private Fault parseFault(JsonFields fields) {
-        fields.allowOnly("round", "offset_ms", "action", "target", "duration_ms", "trigger");
+        fields.allowOnly("round", "offset_ms", "action", "target", "duration_ms", "trigger", "share");
         Fault.Action action = parseEnum(fields, "action", Fault.Action.values());
-        boolean needsTarget = action != Fault.Action.KILL_ALL || fields.hasField("target");
+        if (!action.isProxyFault()) {
+            fields.allowOnly("round", "offset_ms", "action", "target", "duration_ms", "trigger");
+        }
+        boolean needsTarget = action != Fault.Action.KILL_ALL && !action.isProxyFault();
+        long durationMicros = action == Fault.Action.RESET_CLIENTS
+                ? fields.getOptionalMicros("duration_ms", 0)
+                : fields.getMicros("duration_ms", 0);
         return new Fault(
                 parseRound(fields),
                 fields.getOptionalMicros("offset_ms", -MAX_MILLIS) / 1000,
                 action,
-                needsTarget ? parseEnum(fields, "target", Fault.Target.values()) : Fault.Target.ANY,
-                fields.getMicros("duration_ms", 0) / 1000,
-                fields.hasField("trigger") ? parseEnum(fields, "trigger", Fault.Trigger.values()) : null);
+                needsTarget || fields.hasField("target")
+                        ? parseEnum(fields, "target", Fault.Target.values())
+                        : Fault.Target.ANY,
+                durationMicros / 1000,
+                fields.hasField("trigger") ? parseEnum(fields, "trigger", Fault.Trigger.values()) : null,
+                fields.hasField("share") ? fields.getNumber("share", 0, 1) : 1,
+                false);
     }
 
     private static <T extends Fault.JsonEnum> T parseEnum(JsonFields fields, String name, T[] constants) {

@@ -4,11 +4,13 @@ import static io.fairbuzz.loadtest.history.RoomFixture.START_AT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.loadtest.check.Findings.Counter;
-import io.fairbuzz.loadtest.history.PlayerRecord.Interruption;
+import io.fairbuzz.loadtest.history.Interruption;
 import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord.RulingRead;
 import io.fairbuzz.loadtest.history.RoomFixture;
+import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.loadtest.workload.Workloads;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -59,15 +61,44 @@ class HistoryCheckerTest {
                 new Defect(Violation.SILENT_DROP, "no reply", room -> room.getRound("c").reply = null),
                 new Defect(Violation.ADDED_AFTER_REFUSAL, "late but ranked", room -> room.getRound("c").reply = "late"),
                 new Defect(Violation.RECEIPT_NOT_HONORED, "not ranked", room -> room.publishRuling("a", "b")),
-                new Defect(Violation.RECEIPT_NOT_HONORED, "another time", room -> room.getRound("c").reportedUs++),
+                new Defect(Violation.RECEIPT_NOT_HONORED, "another time", room -> room.getRound("c").acceptedUs++),
+                new Defect(
+                        Violation.INVALID_ANSWER_ACCEPTED,
+                        "a time that was not sent",
+                        room -> room.getRound("c").reportedUs++),
+                new Defect(
+                        Violation.IMPOSSIBLE_TIME_ACCEPTED,
+                        "400 ms within exactly 370 ms",
+                        room -> room.getRound("c").exactRoundTripUs = 370_000),
+                new Defect(Violation.FALSE_REFUSAL_REASON, "400 ms as a false start", room -> {
+                    room.getRound("c").reply = "false_start";
+                    room.publishRuling("a", "b");
+                }),
+                new Defect(Violation.UNFLAGGED_UNDERSTATEMENT, "a page script wins", room -> {
+                    room.getPlayer("a").honesty = Honesty.UNDER_REPORT;
+                    room.getRound("a").trueReactionUs = 400_001;
+                }),
+                new Defect(Violation.UNFLAGGED_UNDERSTATEMENT, "over 2 s at rank 3", room -> {
+                    room.getPlayer("c").honesty = Honesty.INFLATE_RTT;
+                    room.getRound("c").trueReactionUs = 2_400_001;
+                }),
+                new Defect(Violation.WRONGLY_VERIFIED_WINNER, "a native client wins", room -> {
+                    room.getPlayer("a").honesty = Honesty.INFLATE_RTT;
+                    room.getRound("a").trueReactionUs = 350_001;
+                    room.question.closure = new QuestionRecord.Closure(true, "all_responded");
+                }),
+                new Defect(
+                        Violation.WRONGLY_VERIFIED_WINNER,
+                        "at the wall-time limit",
+                        room -> room.question.closure = new QuestionRecord.Closure(true, "time_limit")),
                 new Defect(Violation.COUNTED_TWICE, "two entries", room -> room.publishRuling("a", "b", "b", "c")),
                 new Defect(Violation.IMPOSSIBLE_TIME_ACCEPTED, "448 ms within 427 ms", room -> {
-                    room.getRound("c").reportedUs = 448_000;
+                    room.setReaction("c", 448_000);
                     room.publishRuling("a", "b", "c");
                 }),
                 new Defect(Violation.INVALID_ANSWER_ACCEPTED, "unknown player", room -> room.room.players.removeLast()),
                 new Defect(Violation.INVALID_ANSWER_ACCEPTED, "false start", room -> {
-                    room.getRound("a").reportedUs = 99_999;
+                    room.setReaction("a", 99_999);
                     room.publishRuling("a", "b", "c");
                 }),
                 new Defect(
@@ -108,7 +139,7 @@ class HistoryCheckerTest {
 
     @Test
     void tieIsOrderedByHash() {
-        fixture.getRound("c").reportedUs = 300_000;
+        fixture.setReaction("c", 300_000);
         // The SHA-256 of room:1:b starts with 5e57, and that of room:1:c with d9f0.
         fixture.publishRuling("a", "b", "c");
         assertThat(checkHistory("").violations).isEmpty();
@@ -121,7 +152,7 @@ class HistoryCheckerTest {
     void lateFastestAnswerIsAWrongWinnerOnlyIfEligible(long uplinkMicros, long injectedMicros, int expectedCount) {
         fixture.getRound("a").reply = "late";
         fixture.getRound("a").uplinkDelayUs = uplinkMicros;
-        fixture.getPlayer("a").interruptions.add(new Interruption(1, START_AT + 400_000, injectedMicros));
+        fixture.getPlayer("a").interruptions.add(Interruption.ofStall(1, START_AT + 400_000, injectedMicros));
         fixture.publishRuling("b", "c");
         Findings findings = checkHistory("");
         assertThat(findings.violations).isEmpty();
@@ -140,6 +171,41 @@ class HistoryCheckerTest {
         assertThat(findings.sumCounts(Counter.ELIGIBLE_REFUSED)).isEqualTo(expectedCount);
         assertThat(findings.sumCounts(Counter.REFUSED_AFTER_GENERATOR_LAG)).isEqualTo(1 - expectedCount);
         assertThat(findings.hasFailure()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "CLOSE, 900000, 1, 1",
+        "CLOSE, 900001, 1, 0",
+        "CLOSE, 900000, 2, 0",
+        "SERVICE, 900000, 2, 1",
+        "SILENT_LOSS, 80000, 1, 0"
+    })
+    void connectionSetupIsLinkDelayOnlyAfterASilentLossOrASecondClose(
+            Interruption.Cause cause, long rttMicros, int setupCount, int expectedCount) {
+        fixture.getRound("a").reply = "late";
+        fixture.getPlayer("a")
+                .interruptions
+                .addAll(Collections.nCopies(
+                        setupCount,
+                        new Interruption(cause, START_AT, START_AT + 4 * rttMicros, 4 * rttMicros, rttMicros)));
+        fixture.publishRuling("b", "c");
+
+        assertThat(checkHistory("").sumCounts(Counter.ELIGIBLE_REFUSED)).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"deadline, 1", "time_limit, 0"})
+    void missedPromptIsAnEligibleRefusalUnlessTheRulingReportsTheLimit(String closeReason, int expectedCount) {
+        fixture.getPlayer("a").rounds.clear();
+        fixture.publishRuling("b", "c");
+        fixture.question.closure = new QuestionRecord.Closure(false, closeReason);
+
+        Findings findings = checkHistory("");
+
+        assertThat(findings.sumCounts(Counter.ELIGIBLE_REFUSED)).isEqualTo(expectedCount);
+        assertThat(findings.sumCounts(Counter.MISSED_AT_WALL_TIME_LIMIT)).isEqualTo(1 - expectedCount);
+        assertThat(findings.hasFailure()).isEqualTo(expectedCount == 1);
     }
 
     @Test
@@ -169,7 +235,7 @@ class HistoryCheckerTest {
 
     @Test
     void unverifiedImpossibleTimeIsCountedSeparately() {
-        fixture.getRound("c").reportedUs = 590_000;
+        fixture.setReaction("c", 590_000);
         fixture.flags = List.of("unverified_round_trip");
         fixture.publishRuling("a", "b", "c");
         Findings findings = checkHistory("");
@@ -190,7 +256,7 @@ class HistoryCheckerTest {
     private Findings checkHistory(String workloadFields) {
         Findings findings = new Findings();
         HistoryChecker.checkRoom(
-                fixture.room, Workloads.createWorkload(workloadFields).question(), findings);
+                fixture.room, _ -> Workloads.createWorkload(workloadFields).question(), findings);
         return findings;
     }
 }

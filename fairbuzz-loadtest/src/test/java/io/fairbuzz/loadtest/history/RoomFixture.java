@@ -41,6 +41,12 @@ public final class RoomFixture {
         return getPlayer(playerId).getOrCreateRound(1);
     }
 
+    /** Changes the time that the player reported and the server accepted. */
+    public void setReaction(String playerId, long reactionMicros) {
+        getRound(playerId).reportedUs = reactionMicros;
+        getRound(playerId).acceptedUs = reactionMicros;
+    }
+
     /** Stores a ruling that ranks {@code playerIds} in the given order, and delivers it to every player. */
     public void publishRuling(String... playerIds) {
         List<RankingEntry> ranking = new ArrayList<>();
@@ -79,9 +85,10 @@ public final class RoomFixture {
         record.displayedAt = record.promptReadAt + oneWayMicros;
         record.answered = true;
         record.reportedUs = reactionMicros;
+        record.trueReactionUs = reactionMicros;
         record.inputAt = record.displayedAt + reactionMicros;
         record.uplinkDelayUs = oneWayMicros;
         record.writtenAt = record.inputAt + oneWayMicros;
-        record.recordReply(RoundRecord.RECEIPT, record.writtenAt + 2_000);
+        record.recordReceipt(reactionMicros, record.writtenAt + 2_000);
     }
 }

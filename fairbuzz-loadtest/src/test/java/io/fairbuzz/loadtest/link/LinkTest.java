@@ -24,7 +24,7 @@ class LinkTest implements Connection, Connection.Listener {
     private final Scheduler scheduler = new EventLoopScheduler(channel.eventLoop(), () -> nowMillis * 1000);
 
     @Test
-    void connectionCostsTwoRoundTripsAndKeepsFramesInOrderWhenTheDelayFalls() {
+    void connectionCostsThreeRoundTripsAndKeepsFramesInOrderWhenTheDelayFalls() {
         DelayedConnection connection = openConnection();
         oneWayMillis = 50;
         connection.sendMessage(new ClientMessage.Pass(1));
@@ -35,7 +35,11 @@ class LinkTest implements Connection, Connection.Listener {
         advanceMillis(100);
         assertThat(events)
                 .containsExactly(
-                        "40 open", "45 Unknown[type=x]", "90 Pass[question=1]", "91 Pass[question=2]", "91 close 1000");
+                        "60 open",
+                        "65 Unknown[type=x]",
+                        "110 Pass[question=1]",
+                        "111 Pass[question=2]",
+                        "111 close 1000");
     }
 
     @Test
@@ -46,7 +50,42 @@ class LinkTest implements Connection, Connection.Listener {
         connection.goSilent();
         connection.close(1000);
         advanceMillis(100);
-        assertThat(events).containsExactly("40 open");
+        assertThat(events).containsExactly("60 open");
+    }
+
+    @Test
+    void controlPongCostsARoundTripAndFollowsEarlierFrames() {
+        DelayedConnection connection = openConnection();
+        connection.onControlPing(() -> events.add(nowMillis + " pong"));
+        advanceMillis(20);
+        oneWayMillis = 50;
+        connection.sendMessage(new ClientMessage.Pass(1));
+        oneWayMillis = 5;
+        connection.onControlPing(() -> events.add(nowMillis + " pong"));
+        advanceMillis(100);
+
+        assertThat(events).containsExactly("60 open", "80 pong", "130 Pass[question=1]", "131 pong");
+    }
+
+    @Test
+    void stalledProxyHoldsBothDirections() {
+        DelayedConnection connection = openConnection();
+        connection.sendMessage(new ClientMessage.Pass(1));
+        connection.stallUntil(200_000);
+        connection.onMessage(new ServerMessage.Unknown("x"));
+        advanceMillis(200);
+
+        assertThat(events).containsExactly("60 open", "200 Pass[question=1]", "210 Unknown[type=x]");
+    }
+
+    @Test
+    void resetLosesTheUplinkAndReachesTheClientAfterTheLinkDelay() {
+        DelayedConnection connection = openConnection();
+        connection.sendMessage(new ClientMessage.Pass(1));
+        connection.reset();
+        advanceMillis(100);
+
+        assertThat(events).containsExactly("60 open", "60 close 1006", "70 closed by the server");
     }
 
     @Test
@@ -75,7 +114,7 @@ class LinkTest implements Connection, Connection.Listener {
                 new DelayedConnector((_, _) -> this, scheduler, _ -> oneWayMillis * 1000).openConnection("a", this);
         advanceMillis(20);
         connection.onOpen();
-        advanceMillis(20);
+        advanceMillis(40);
         return connection;
     }
 

@@ -1,0 +1,162 @@
+package io.fairbuzz.loadtest.check;
+
+import io.fairbuzz.loadtest.check.Findings.Counter;
+import io.fairbuzz.loadtest.history.QuestionRecord;
+import io.fairbuzz.loadtest.history.RoundRecord;
+import io.fairbuzz.loadtest.workload.Draws.Honesty;
+import io.fairbuzz.protocol.host.RankingEntry;
+import java.util.List;
+
+/**
+ * Checks that no eligible answer is lost and that no understated time wins unnoticed. The only exemption is a ruling that reports the wall-time limit.
+ */
+final class FairnessChecker {
+    private static final String DELAY_FLAG = "unexplained_delay";
+
+    // How much slower than the runner-up a winner can truly be.
+    private static final long MAX_VERIFIED_DEFICIT_MICROS = 50_000;
+    private static final long MAX_UNFLAGGED_DEFICIT_MICROS = 100_000;
+
+    /** No link explains more than 1 s, and more than 1 s of unexplained time is flagged at every rank. */
+    private static final long MAX_UNFLAGGED_UNDERSTATEMENT_MICROS = 2_000_000;
+
+    private final RuledQuestion question;
+    private final Findings findings;
+
+    /** The winner and the runner-up, as far as they exist. */
+    private final List<RankingEntry> leaders;
+
+    private boolean hasWrongWinner;
+
+    FairnessChecker(RuledQuestion question, Findings findings) {
+        this.question = question;
+        this.findings = findings;
+        this.leaders = question.ruling().ranking().stream()
+                .filter(entry -> question.rules().isQualifying(entry.choice()))
+                .limit(2)
+                .toList();
+    }
+
+    void checkPlayer(PlayerRound round) {
+        RoundRecord record = round.record();
+        countIf(round, record.inputAt != 0, record.answered ? Counter.ANSWERS : Counter.PASSES);
+        countIf(round, round.hasFlag("unverified_round_trip"), Counter.UNVERIFIED_ROUND_TRIP);
+        if (record.hasRefusal()) {
+            findings.refusalCounts.merge(record.reply, 1L, Long::sum);
+        }
+        if (!round.isHonest()) {
+            checkDishonestAnswer(round);
+        } else if (record.answered) {
+            checkHonestAnswer(round);
+        } else if (record.promptReadAt == 0 && wasOwedPrompt(round)) {
+            recordLoss(round, "never got the prompt");
+        }
+        if (!leaders.isEmpty() && leaders.getFirst().equals(round.entry())) {
+            checkWinner(round);
+        }
+    }
+
+    /** A new session, which counts from the opening, is owed the prompt only if it joins before the cutoff. */
+    private boolean wasOwedPrompt(PlayerRound round) {
+        return round.isCertainlySeated()
+                && !round.isExcluded()
+                && !round.player().hasLeftBefore(question.closedAt())
+                && round.record().elapsedUs <= question.ruling().cutoffUs()
+                && LinkEligibility.isEligible(round, question.closedAt(), 0);
+    }
+
+    private void checkHonestAnswer(PlayerRound round) {
+        RoundRecord record = round.record();
+        if (!round.isWithinLimits(record.reportedUs, question.ruling().cutoffUs())
+                || ("not_eligible".equals(record.reply) && !round.isCertainlySeated())) {
+            return;
+        }
+        countIf(round, true, Counter.HONEST_ANSWERS);
+        countIf(round, record.hasRefusal(), Counter.HONEST_REFUSED);
+        countIf(round, round.hasFlag(DELAY_FLAG), Counter.HONEST_FLAGGED);
+        // The server cannot tell the generator's lag from link delay, which makes such a refusal inconclusive.
+        boolean refusedForDelay = "late".equals(record.reply) || "excessive_delay".equals(record.reply);
+        long lagMicros =
+                refusedForDelay ? Math.max(0, record.promptReadLagUs - record.promptBackdateUs) + record.writeLagUs : 0;
+        if (!isEligible(round, lagMicros)) {
+            countIf(round, isEligible(round, 0), Counter.REFUSED_AFTER_GENERATOR_LAG);
+            return;
+        }
+        countIf(round, true, Counter.ELIGIBLE_ANSWERS);
+        if (record.hasRefusal()) {
+            recordLoss(round, "refused");
+        }
+        if (!hasWrongWinner
+                && !question.record().closure.reportsWallTimeLimit()
+                && question.rules().isQualifying(record.choice)
+                && (leaders.isEmpty() || record.reportedUs < leaders.getFirst().reactionUs())) {
+            hasWrongWinner = true;
+            findings.wrongWinnerCount++;
+            findings.addExample(
+                    "wrong_winner",
+                    round.describeFailure("lost to " + question.ruling().winner()));
+        }
+    }
+
+    private boolean isEligible(PlayerRound round, long lagMicros) {
+        RoundRecord record = round.record();
+        // The reply ends the interval because the first copy of the answer may have been lost with its connection.
+        long endAt = record.replyReadAt != 0 ? record.replyReadAt : Long.MAX_VALUE;
+        return (record.reply != null || (round.player().leftAt == 0 && !record.replyAbandoned))
+                && LinkEligibility.isEligible(round, endAt, record.promptDelayUs + record.uplinkDelayUs + lagMicros);
+    }
+
+    private void recordLoss(PlayerRound round, String text) {
+        if (question.record().closure.reportsWallTimeLimit()) {
+            countIf(round, true, Counter.MISSED_AT_WALL_TIME_LIMIT);
+        } else {
+            countIf(round, true, Counter.ELIGIBLE_REFUSED);
+            findings.addExample("eligible_refused", round.describeFailure(text));
+        }
+    }
+
+    private void checkDishonestAnswer(PlayerRound round) {
+        countIf(round, isUnderstated(round) && round.isAccepted(), Counter.UNDER_REPORT_ACCEPTED);
+        countIf(round, isUnderstated(round) && round.hasFlag(DELAY_FLAG), Counter.UNDER_REPORT_FLAGGED);
+        countIf(round, round.getHonesty() == Honesty.OVER_REPORT && round.isAccepted(), Counter.OVER_REPORT_ACCEPTED);
+        RankingEntry entry = round.entry();
+        if (entry != null
+                && entry.flags().isEmpty()
+                && round.record().trueReactionUs - entry.reactionUs() > MAX_UNFLAGGED_UNDERSTATEMENT_MICROS) {
+            findings.addViolation(Violation.UNFLAGGED_UNDERSTATEMENT, round.describeFailure("ranked as " + entry));
+        }
+    }
+
+    /** A client that also delays its control frames equals a slower link: it can win unflagged, but not verified. */
+    private void checkWinner(PlayerRound round) {
+        QuestionRecord.Closure closure = question.record().closure;
+        boolean flagged = !leaders.getFirst().flags().isEmpty();
+        long deficitMicros = round.record().trueReactionUs
+                - (leaders.size() > 1
+                        ? leaders.getLast().reactionUs()
+                        : question.ruling().cutoffUs());
+        countIf(round, round.isHonest(), Counter.HONEST_WINNERS);
+        countIf(round, round.isHonest() && flagged, Counter.HONEST_WINNERS_FLAGGED);
+        countIf(round, round.isHonest() && closure.winnerVerified(), Counter.HONEST_WINNERS_VERIFIED);
+        countIf(round, isUnderstated(round) && deficitMicros > 0, Counter.UNDER_REPORT_WINNERS);
+        countIf(round, isUnderstated(round) && deficitMicros > 0 && flagged, Counter.UNDER_REPORT_WINNERS_FLAGGED);
+        String text = "won with a true reaction " + deficitMicros + " us after the runner-up's or the cutoff";
+        if (closure.winnerVerified()
+                && (deficitMicros > MAX_VERIFIED_DEFICIT_MICROS || closure.reportsWallTimeLimit())) {
+            findings.addViolation(Violation.WRONGLY_VERIFIED_WINNER, round.describeFailure(text));
+        }
+        if (!flagged && round.getHonesty() == Honesty.UNDER_REPORT && deficitMicros > MAX_UNFLAGGED_DEFICIT_MICROS) {
+            findings.addViolation(Violation.UNFLAGGED_UNDERSTATEMENT, round.describeFailure(text));
+        }
+    }
+
+    private static boolean isUnderstated(PlayerRound round) {
+        return round.getHonesty() == Honesty.UNDER_REPORT || round.getHonesty() == Honesty.INFLATE_RTT;
+    }
+
+    private void countIf(PlayerRound round, boolean condition, Counter counter) {
+        if (condition) {
+            findings.addCount(round.player().link, counter, 1);
+        }
+    }
+}
