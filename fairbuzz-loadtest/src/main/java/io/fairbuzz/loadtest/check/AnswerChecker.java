@@ -56,8 +56,8 @@ final class AnswerChecker {
         // A fault can lose a pass or a first answer, after which the next answer binds.
         boolean wasSent = record.answered
                 && (record.exactRoundTripUs != 0
-                        ? acceptedMicros == record.reportedUs && !record.alsoPassed
-                        : acceptedMicros == record.reportedUs || acceptedMicros == record.conflictingUs);
+                        ? acceptedMicros == record.reportedUs && !record.passedFirst
+                        : acceptedMicros == record.reportedUs || record.conflictingUs.contains(acceptedMicros));
         boolean rankedAsAccepted =
                 entry != null && entry.reactionUs() == acceptedMicros && Objects.equals(entry.choice(), record.choice);
         boolean unranked = entry == null && (record.status == null || record.status.equals("unranked"));
@@ -97,8 +97,7 @@ final class AnswerChecker {
     /** {@link FairnessChecker} decides whether a delay was the player's own. */
     private boolean isReasonPossible(PlayerRound round) {
         RoundRecord record = round.record();
-        long shortestMicros =
-                record.conflictingUs == 0 ? record.reportedUs : Math.min(record.reportedUs, record.conflictingUs);
+        long shortestMicros = record.conflictingUs.stream().reduce(record.reportedUs, Math::min);
         return record.answered
                 && switch (String.valueOf(record.reply)) {
                     case "not_eligible" ->
@@ -108,7 +107,8 @@ final class AnswerChecker {
                     case "already_passed" -> record.alsoPassed;
                     case "late" -> true;
                     case "exceeds_round_trip" -> round.getHonesty() == Honesty.OVER_REPORT;
-                    case "window_expired" -> Math.max(record.reportedUs, record.conflictingUs) > rules.windowMicros();
+                    case "window_expired" ->
+                        record.conflictingUs.stream().reduce(record.reportedUs, Math::max) > rules.windowMicros();
                     case "false_start" -> shortestMicros < rules.minReactionMicros();
                     case "excessive_delay" ->
                         round.computeReplyIntervalMicros() - shortestMicros > LinkEligibility.MAX_LINK_DELAY_MICROS;

@@ -31,7 +31,7 @@ record DeliveryChecker(RuledQuestion question, Findings findings) {
                 && !record.newSession
                 && !mayMissPrompt(round)
                 && !question.record().closure.reportsWallTimeLimit()
-                && LinkEligibility.isEligible(round, question.closedAt(), 0)) {
+                && LinkEligibility.isEligible(round, question.closedAt(), round.record().promptDelayUs)) {
             findings.addViolation(Violation.MISSING_DELIVERY, round.describeFailure("no prompt"));
         }
         if (seated && record.rulingReadAt == 0 && !wasDisconnectedUntilNextRuling(player)) {

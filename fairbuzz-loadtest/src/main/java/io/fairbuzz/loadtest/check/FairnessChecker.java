@@ -62,7 +62,7 @@ final class FairnessChecker {
                 && !round.isExcluded()
                 && !round.player().hasLeftBefore(question.closedAt())
                 && round.record().elapsedUs <= question.ruling().cutoffUs()
-                && LinkEligibility.isEligible(round, question.closedAt(), 0);
+                && LinkEligibility.isEligible(round, question.closedAt(), round.record().promptDelayUs);
     }
 
     private void checkHonestAnswer(PlayerRound round) {

@@ -33,7 +33,10 @@ record PlayerRound(
 
     /** Returns whether the player sent nothing but one true answer or a pass. */
     boolean isHonest() {
-        return getHonesty() == Honesty.HONEST && record.conflictingUs == 0 && !record.alsoPassed;
+        return getHonesty() == Honesty.HONEST
+                && record.conflictingUs.isEmpty()
+                && !record.forgedStamp
+                && !record.alsoPassed;
     }
 
     @Nullable

@@ -4,12 +4,13 @@ import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.Ruling;
+import java.util.stream.LongStream;
 
 /**
  * A question and its stored ruling.
  *
  * @param promptedAt when the question was first known to be open; an overloaded server opens it late
- * @param closedAt when a player first read the ruling
+ * @param closedAt when a client first read the ruling
  */
 record RuledQuestion(
         RoomHistory room, QuestionRecord record, Ruling ruling, QuestionRules rules, long promptedAt, long closedAt) {
@@ -19,13 +20,10 @@ record RuledQuestion(
                 .mapToLong(round -> round == null ? 0 : round.promptReadAt)
                 .filter(readAt -> readAt != 0)
                 .reduce(record.openedAt, Math::min);
-        long firstReadAt = room.findFirstRulingReadAt(record.round);
-        return new RuledQuestion(
-                room,
-                record,
-                ruling,
-                rules,
-                Math.max(record.sentAt, promptedAt),
-                firstReadAt != 0 ? firstReadAt : record.openedAt + rules.windowMicros() + room.maxLinkDelayUs);
+        long closedAt = LongStream.of(record.ruledAt, room.findFirstRulingReadAt(record.round))
+                .filter(readAt -> readAt != 0)
+                .min()
+                .orElse(record.openedAt + rules.windowMicros() + room.maxLinkDelayUs);
+        return new RuledQuestion(room, record, ruling, rules, Math.max(record.sentAt, promptedAt), closedAt);
     }
 }

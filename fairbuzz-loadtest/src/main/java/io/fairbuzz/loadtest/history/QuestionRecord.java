@@ -40,6 +40,9 @@ public final class QuestionRecord {
     /** The time at which the host read the 200 or 201. */
     public volatile long openedAt;
 
+    /** The time at which the host first read the ruling during the run, or 0. */
+    public volatile long ruledAt;
+
     /** The last error of opening the question or reading its ruling. */
     public volatile @Nullable String failure;
 

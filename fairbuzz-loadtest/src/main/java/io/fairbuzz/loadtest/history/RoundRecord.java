@@ -30,14 +30,16 @@ public final class RoundRecord {
     /** Replaces the player's honesty for this round, unless it is null. */
     public @Nullable Honesty honesty;
 
-    /** The time in a second, different answer, or 0 without one. */
-    public long conflictingUs;
+    /** The times in later, different answers. */
+    public List<Long> conflictingUs = List.of();
 
     /** Whether the player also sent an answer with a wrong stamp. */
     public boolean forgedStamp;
 
     /** Whether the player sent a pass as well as an answer. */
     public boolean alsoPassed;
+
+    public boolean passedFirst;
 
     /** Whether a new session of the player, which knows nothing of the old one, began after the question was sent. */
     public boolean newSession;
@@ -118,7 +120,7 @@ public final class RoundRecord {
     /** Ignores the refusal of a forged or a conflicting answer, which does not bind. */
     public void recordReply(String outcome, long readAt) {
         if ((forgedStamp && outcome.equals("invalid_stamp"))
-                || (conflictingUs != 0 && outcome.equals("conflicting_retry"))) {
+                || (!conflictingUs.isEmpty() && outcome.equals("conflicting_retry"))) {
             return;
         }
         if (reply == null) {
