@@ -129,6 +129,7 @@ final class SessionConnection implements Connection.Listener {
         onClose(closeCode, "");
     }
 
+    @Override
     public void onClose(int closeCode, String reason) {
         if (transport != null) {
             detachTransport();

@@ -30,7 +30,7 @@ record DeliveryChecker(RuledQuestion question, Findings findings) {
                 && record.promptReadAt == 0
                 && !record.newSession
                 && !mayMissPrompt(round)
-                && !question.record().closure.reportsWallTimeLimit()
+                && !question.reportsWallTimeLimit()
                 && LinkEligibility.isEligible(round, question.closedAt(), round.record().promptDelayUs)) {
             findings.addViolation(Violation.MISSING_DELIVERY, round.describeFailure("no prompt"));
         }

@@ -1,7 +1,6 @@
 package io.fairbuzz.loadtest.check;
 
 import io.fairbuzz.loadtest.check.Findings.Counter;
-import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.protocol.host.RankingEntry;
@@ -87,7 +86,7 @@ final class FairnessChecker {
             recordLoss(round, "refused");
         }
         if (!hasWrongWinner
-                && !question.record().closure.reportsWallTimeLimit()
+                && !question.reportsWallTimeLimit()
                 && question.rules().isQualifying(record.choice)
                 && (leaders.isEmpty() || record.reportedUs < leaders.getFirst().reactionUs())) {
             hasWrongWinner = true;
@@ -107,7 +106,7 @@ final class FairnessChecker {
     }
 
     private void recordLoss(PlayerRound round, String text) {
-        if (question.record().closure.reportsWallTimeLimit()) {
+        if (question.reportsWallTimeLimit()) {
             countIf(round, true, Counter.MISSED_AT_WALL_TIME_LIMIT);
         } else {
             countIf(round, true, Counter.ELIGIBLE_REFUSED);
@@ -129,7 +128,7 @@ final class FairnessChecker {
 
     /** A client that also delays its control frames equals a slower link: it can win unflagged, but not verified. */
     private void checkWinner(PlayerRound round) {
-        QuestionRecord.Closure closure = question.record().closure;
+
         boolean flagged = !leaders.getFirst().flags().isEmpty();
         long deficitMicros = round.record().trueReactionUs
                 - (leaders.size() > 1
@@ -137,12 +136,12 @@ final class FairnessChecker {
                         : question.ruling().cutoffUs());
         countIf(round, round.isHonest(), Counter.HONEST_WINNERS);
         countIf(round, round.isHonest() && flagged, Counter.HONEST_WINNERS_FLAGGED);
-        countIf(round, round.isHonest() && closure.winnerVerified(), Counter.HONEST_WINNERS_VERIFIED);
+        countIf(round, round.isHonest() && question.isWinnerVerified(), Counter.HONEST_WINNERS_VERIFIED);
         countIf(round, isUnderstated(round) && deficitMicros > 0, Counter.UNDER_REPORT_WINNERS);
         countIf(round, isUnderstated(round) && deficitMicros > 0 && flagged, Counter.UNDER_REPORT_WINNERS_FLAGGED);
         String text = "won with a true reaction " + deficitMicros + " us after the runner-up's or the cutoff";
-        if (closure.winnerVerified()
-                && (deficitMicros > MAX_VERIFIED_DEFICIT_MICROS || closure.reportsWallTimeLimit())) {
+        if (question.isWinnerVerified()
+                && (deficitMicros > MAX_VERIFIED_DEFICIT_MICROS || question.reportsWallTimeLimit())) {
             findings.addViolation(Violation.WRONGLY_VERIFIED_WINNER, round.describeFailure(text));
         }
         if (!flagged && round.getHonesty() == Honesty.UNDER_REPORT && deficitMicros > MAX_UNFLAGGED_DEFICIT_MICROS) {

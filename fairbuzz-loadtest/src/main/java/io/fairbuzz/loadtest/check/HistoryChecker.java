@@ -49,7 +49,7 @@ public final class HistoryChecker {
             return;
         }
         findings.rulingCount++;
-        findings.wallTimeLimitCount += question.closure.reportsWallTimeLimit() ? 1 : 0;
+
         if (!ruling.roomId().equals(room.roomId) || ruling.question() != question.round) {
             violations.accept(
                     Violation.CHANGED_RULING, "read question " + ruling.question() + " of " + ruling.roomId());
@@ -73,6 +73,7 @@ public final class HistoryChecker {
         }
         RulingChecker.checkRuling(ruling, rules, violations);
         RuledQuestion ruled = RuledQuestion.of(room, question, ruling, rules);
+        findings.wallTimeLimitCount += ruled.reportsWallTimeLimit() ? 1 : 0;
         Map<String, RankingEntry> entries = new HashMap<>();
         ruling.ranking().forEach(entry -> entries.putIfAbsent(entry.playerId(), entry));
         AnswerChecker answerChecker = new AnswerChecker(ruled, findings);

@@ -77,7 +77,7 @@ record PlayerRound(
                         record.trueReactionUs,
                         record.reply,
                         record.status,
-                        question.record().closure.closeReason(),
+                        question.ruling().closeReason(),
                         record.promptDelayUs,
                         record.uplinkDelayUs,
                         record.promptReadLagUs,

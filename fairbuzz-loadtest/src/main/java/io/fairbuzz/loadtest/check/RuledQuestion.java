@@ -4,6 +4,7 @@ import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.Ruling;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
@@ -25,5 +26,13 @@ record RuledQuestion(
                 .min()
                 .orElse(record.openedAt + rules.windowMicros() + room.maxLinkDelayUs);
         return new RuledQuestion(room, record, ruling, rules, Math.max(record.sentAt, promptedAt), closedAt);
+    }
+
+    boolean reportsWallTimeLimit() {
+        return "time_limit".equals(ruling.closeReason());
+    }
+
+    boolean isWinnerVerified() {
+        return Objects.equals(ruling.winnerVerified(), true);
     }
 }

@@ -123,7 +123,7 @@ final class PlayerRecorder implements LinkObserver {
                 connectStartedAt = 0;
             }
             case ServerMessage.FrameError error -> player.protocolErrors.add(error.toString());
-            case ServerMessage.Ping _, ServerMessage.Unknown _ -> {}
+            default -> {}
         }
     }
 

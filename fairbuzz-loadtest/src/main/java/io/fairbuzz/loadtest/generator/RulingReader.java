@@ -97,7 +97,7 @@ final class RulingReader {
             entries.addAll(page.ranking());
             if (entries.size() >= page.rankedCount() || page.ranking().isEmpty()) {
                 question.reads.add(new RulingRead(source, response.status(), page.digest(), checksum.getValue()));
-                question.closure = response.decodeBody(QuestionRecord.Closure.class);
+
                 return page.withRanking(entries);
             }
         }

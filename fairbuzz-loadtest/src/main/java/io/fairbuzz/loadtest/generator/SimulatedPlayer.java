@@ -1,6 +1,8 @@
 package io.fairbuzz.loadtest.generator;
 
 import io.fairbuzz.client.player.Connection;
+import io.fairbuzz.client.player.Connector;
+import io.fairbuzz.client.player.HandshakeProbe;
 import io.fairbuzz.client.player.PlayerListener;
 import io.fairbuzz.client.player.PlayerSession;
 import io.fairbuzz.client.player.Scheduler;
@@ -23,11 +25,12 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The behavior of one player. Only its {@link PlayerLoop} calls it, except where a method says otherwise. */
-final class SimulatedPlayer implements PlayerListener {
+final class SimulatedPlayer implements PlayerListener, Connector {
     static final long LAST_DUPLICATE_MICROS = 1_500_000;
     private static final long FIRST_DUPLICATE_MICROS = 50_000;
     private static final long OVER_REPORT_MICROS = 150_000;
@@ -70,7 +73,7 @@ final class SimulatedPlayer implements PlayerListener {
         SplittableRandom random = draws.createRandom(Draws.Purpose.SESSION, plan.key(), 0);
         ClientMessage.Join join =
                 new ClientMessage.Join(grant.token(), HexFormat.of().toHexDigits(random.nextLong()));
-        this.session = new PlayerSession(join, grant.endpoints(), this::openConnection, ownClock, random, this);
+        this.session = new PlayerSession(join, grant.endpoints(), this, ownClock, random, this);
         record.playerId = plan.playerId();
         record.playerKey = plan.key();
         record.link = link.getLinkClass().name();
@@ -257,7 +260,13 @@ final class SimulatedPlayer implements PlayerListener {
                 : delayMicros;
     }
 
-    private Connection openConnection(String url, Connection.Listener listener) {
+    @Override
+    public CompletableFuture<Boolean> probeEndpoint(String url) {
+        return HandshakeProbe.probeEndpoint(this, url);
+    }
+
+    @Override
+    public Connection openConnection(String url, Connection.Listener listener) {
         recorder.recordConnectionAttempt();
         connections.removeIf(DelayedConnection::isClosed);
         connections.add(connector.openConnection(url, listener));

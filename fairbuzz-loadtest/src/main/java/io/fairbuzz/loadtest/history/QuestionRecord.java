@@ -22,13 +22,6 @@ public final class QuestionRecord {
         }
     }
 
-    /** The fields of a ruling that say how certain it is. */
-    public record Closure(boolean winnerVerified, @Nullable String closeReason) {
-        public boolean reportsWallTimeLimit() {
-            return "time_limit".equals(closeReason);
-        }
-    }
-
     public int round;
     public long scheduledAt;
 
@@ -48,8 +41,6 @@ public final class QuestionRecord {
 
     /** The whole ruling, read after the last round and the last fault. */
     public volatile @Nullable Ruling ruling;
-
-    public volatile Closure closure = new Closure(false, null);
 
     /** Each read began after a player or the host had seen the ruling. */
     public List<RulingRead> reads = new CopyOnWriteArrayList<>();

@@ -85,12 +85,14 @@ class HistoryCheckerTest {
                 new Defect(Violation.WRONGLY_VERIFIED_WINNER, "a native client wins", room -> {
                     room.getPlayer("a").honesty = Honesty.INFLATE_RTT;
                     room.getRound("a").trueReactionUs = 350_001;
-                    room.question.closure = new QuestionRecord.Closure(true, "all_responded");
+                    room.winnerVerified = true;
+                    room.publishRuling("a", "b", "c");
                 }),
-                new Defect(
-                        Violation.WRONGLY_VERIFIED_WINNER,
-                        "at the wall-time limit",
-                        room -> room.question.closure = new QuestionRecord.Closure(true, "time_limit")),
+                new Defect(Violation.WRONGLY_VERIFIED_WINNER, "at the wall-time limit", room -> {
+                    room.winnerVerified = true;
+                    room.closeReason = "time_limit";
+                    room.publishRuling("a", "b", "c");
+                }),
                 new Defect(Violation.COUNTED_TWICE, "two entries", room -> room.publishRuling("a", "b", "b", "c")),
                 new Defect(Violation.IMPOSSIBLE_TIME_ACCEPTED, "448 ms within 427 ms", room -> {
                     room.setReaction("c", 448_000);
@@ -198,8 +200,8 @@ class HistoryCheckerTest {
     @CsvSource({"deadline, 1", "time_limit, 0"})
     void missedPromptIsAnEligibleRefusalUnlessTheRulingReportsTheLimit(String closeReason, int expectedCount) {
         fixture.getPlayer("a").rounds.clear();
+        fixture.closeReason = closeReason;
         fixture.publishRuling("b", "c");
-        fixture.question.closure = new QuestionRecord.Closure(false, closeReason);
 
         Findings findings = checkHistory("");
 

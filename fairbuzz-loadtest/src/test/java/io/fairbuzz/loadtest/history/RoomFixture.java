@@ -19,6 +19,8 @@ public final class RoomFixture {
     public final QuestionRecord question = new QuestionRecord();
     public List<String> flags = List.of();
     public long cutoffMicros = 600_000;
+    public boolean winnerVerified;
+    public String closeReason = "all_responded";
 
     public RoomFixture() {
         room.roomId = "room";
@@ -56,7 +58,8 @@ public final class RoomFixture {
             ranking.add(new RankingEntry(ranking.size() + 1, playerId, reactionMicros, null, null, flags));
             top.add(new ServerMessage.TopEntry(ranking.size(), playerId, reactionMicros));
         }
-        question.ruling = new Ruling("room", 1, cutoffMicros, playerIds[0], ranking.size(), "digest", ranking);
+        question.ruling = new Ruling(
+                "room", 1, cutoffMicros, playerIds[0], ranking.size(), "digest", winnerVerified, closeReason, ranking);
         for (PlayerRecord player : room.players) {
             RoundRecord record = player.getOrCreateRound(1);
             int rank = List.of(playerIds).indexOf(player.playerId) + 1;
