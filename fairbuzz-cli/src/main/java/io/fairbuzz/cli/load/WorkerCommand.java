@@ -79,7 +79,8 @@ final class WorkerCommand implements Callable<Integer> {
                         output.workerCount(),
                         roomIds,
                         threadCount,
-                        cpus.size() == threadCount ? cpus : List.of()),
+                        cpus.size() == threadCount ? cpus : List.of(),
+                        options.standbyMode),
                 output.path());
         if (startEpochSeconds == null) {
             runner.runCoordinated(parentLines, System.out::println);

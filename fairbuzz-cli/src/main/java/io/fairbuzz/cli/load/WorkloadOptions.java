@@ -1,6 +1,7 @@
 package io.fairbuzz.cli.load;
 
 import io.fairbuzz.cli.launcher.JavaCommand;
+import io.fairbuzz.client.player.StandbyMode;
 import io.fairbuzz.loadtest.faults.RandomFaults;
 import io.fairbuzz.loadtest.generator.TargetCluster;
 import io.fairbuzz.loadtest.generator.WorkerSizing;
@@ -50,6 +51,12 @@ final class WorkloadOptions {
             description = "The number of worker processes. Default: one for each 16,000 sockets.")
     private @Nullable Integer workerCount;
 
+    @Option(
+            names = "--standby",
+            paramLabel = "MODE",
+            description = "Which players keep a connection to a second node: off (default), slow_links or always.")
+    StandbyMode standbyMode = StandbyMode.OFF;
+
     Workload readWorkload() throws IOException {
         Workload workload = WorkloadFile.readWorkload(requireOption(workloadFile, "--workload"), roundCount);
         return faultSeed == null
@@ -87,6 +94,7 @@ final class WorkloadOptions {
         addArgument(arguments, "--trusted-certificates", trustedCertificatesFile);
         addArgument(arguments, "--rounds", roundCount);
         addArgument(arguments, "--random-faults", faultSeed);
+        addArgument(arguments, "--standby", standbyMode);
         addArgument(arguments, "--workers", getWorkerCount(workload));
         arguments.addAll(workerArguments);
         return JavaCommand.buildCommand(cpus, jvmOptions, arguments);

@@ -6,6 +6,7 @@ import io.fairbuzz.client.player.HandshakeProbe;
 import io.fairbuzz.client.player.PlayerListener;
 import io.fairbuzz.client.player.PlayerSession;
 import io.fairbuzz.client.player.Scheduler;
+import io.fairbuzz.client.player.StandbyMode;
 import io.fairbuzz.loadtest.faults.Fault;
 import io.fairbuzz.loadtest.faults.ProxyFault;
 import io.fairbuzz.loadtest.history.Interruption;
@@ -90,6 +91,10 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     @Nullable
     String getEndpoint() {
         return endpoint;
+    }
+
+    void setStandbyMode(StandbyMode mode) {
+        session.setStandbyMode(mode);
     }
 
     void joinRoom() {
@@ -267,7 +272,12 @@ final class SimulatedPlayer implements PlayerListener, Connector {
 
     @Override
     public Connection openConnection(String url, Connection.Listener listener) {
-        recorder.recordConnectionAttempt();
+        if (session.isConnected()) {
+            // A standby or a move is no interruption.
+            record.connectionCount++;
+        } else {
+            recorder.recordConnectionAttempt();
+        }
         connections.removeIf(DelayedConnection::isClosed);
         connections.add(connector.openConnection(url, listener));
         totalStalls.removeIf(stall -> stall.endAt() <= loop.getTimeMicros());

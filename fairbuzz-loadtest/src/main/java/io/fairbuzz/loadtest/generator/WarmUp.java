@@ -1,5 +1,6 @@
 package io.fairbuzz.loadtest.generator;
 
+import io.fairbuzz.client.player.StandbyMode;
 import io.fairbuzz.loadtest.workload.Population;
 import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.loadtest.workload.WorkloadFile;
@@ -32,7 +33,14 @@ final class WarmUp {
         try (WarmUpServer server = new WarmUpServer();
                 Worker worker = new Worker(
                         new WorkerOptions(
-                                workload, new TargetCluster(server.getManifest(), null), 0, 1, List.of(), 1, List.of()),
+                                workload,
+                                new TargetCluster(server.getManifest(), null),
+                                0,
+                                1,
+                                List.of(),
+                                1,
+                                List.of(),
+                                StandbyMode.OFF),
                         _ -> {})) {
             worker.createPlayers();
             worker.joinPlayers(RunClock.getTimeMicros() + JOIN_TIMEOUT_MICROS);

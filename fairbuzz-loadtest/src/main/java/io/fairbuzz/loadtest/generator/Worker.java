@@ -98,6 +98,7 @@ final class Worker implements AutoCloseable {
                 PlayerLoop loop = loops.get(playerCount++ / PLAYERS_PER_BLOCK % loops.size());
                 SimulatedPlayer player = new SimulatedPlayer(
                         room.plans().get(index), room.grants().get(index), draws, loop, room.host(), progress);
+                player.setStandbyMode(options.standbyMode());
                 players.add(player);
                 room.host().getHistory().players.add(player.getRecord());
                 loop.addPlayer(player);

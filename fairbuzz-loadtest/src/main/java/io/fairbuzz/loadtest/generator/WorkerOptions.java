@@ -1,5 +1,6 @@
 package io.fairbuzz.loadtest.generator;
 
+import io.fairbuzz.client.player.StandbyMode;
 import io.fairbuzz.loadtest.workload.Workload;
 import java.util.List;
 
@@ -17,4 +18,5 @@ public record WorkerOptions(
         int workerCount,
         List<String> roomIds,
         int threadCount,
-        List<Integer> loopCpus) {}
+        List<Integer> loopCpus,
+        StandbyMode standbyMode) {}
