@@ -137,20 +137,20 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
                     listener.onMessage(ServerMessageCodec.decode(bytes, 0, bytes.length));
                 } catch (MalformedMessageException e) {
                     LOGGER.warn("A player connection received a malformed frame", e);
-                    reportClose(ABNORMAL_CLOSURE);
+                    reportClose(ABNORMAL_CLOSURE, "");
                 }
             });
         }
 
         @Override
         public void onClosing(WebSocket webSocket, int closeCode, String reason) {
-            dispatchEvent(() -> reportClose(closeCode));
+            dispatchEvent(() -> reportClose(closeCode, reason));
         }
 
         @Override
         public void onFailure(WebSocket webSocket, Throwable failure, @Nullable Response response) {
             LOGGER.debug("A player connection failed: {}", failure.toString());
-            dispatchEvent(() -> reportClose(ABNORMAL_CLOSURE));
+            dispatchEvent(() -> reportClose(ABNORMAL_CLOSURE, ""));
         }
 
         private void dispatchEvent(Runnable event) {
@@ -161,9 +161,9 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
             });
         }
 
-        private void reportClose(int closeCode) {
+        private void reportClose(int closeCode, String reason) {
             close(ABNORMAL_CLOSURE);
-            listener.onClose(closeCode);
+            listener.onClose(closeCode, reason);
         }
     }
 }

@@ -80,7 +80,7 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
         startServerAndClient(transport, "127.0.0.1");
         enqueueClose(CloseCodes.INVALID_TOKEN);
         client.joinRoom("token", List.of(endpoint), this);
-        assertThat(events.take()).isEqualTo("session end 4001");
+        assertThat(events.take()).isEqualTo("session end 4001 banned");
     }
 
     @ParameterizedTest
@@ -103,8 +103,8 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
     }
 
     @Override
-    public void onSessionEnd(int closeCode) {
-        events.add("session end " + closeCode);
+    public void onSessionEnd(int closeCode, String reason) {
+        events.add("session end " + closeCode + " " + reason);
     }
 
     @Override
@@ -150,7 +150,7 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
         server.enqueue(new MockResponse().withWebSocketUpgrade(new WebSocketListener() {
             @Override
             public void onMessage(WebSocket socket, String text) {
-                socket.close(closeCode, null);
+                socket.close(closeCode, "banned");
             }
 
             @Override
