@@ -74,6 +74,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has under 15% or 6 hours of disk space left. A node halts on a full disk."
+      - alert: FairbuzzReplicasDiffer
+        expr: fairbuzz_replication_replicas_mismatched > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} differs from another member of its group. `fairbuzz status` names both."
       - alert: FairbuzzReloadFailed
         expr: fairbuzz_reload_failed == 1
         for: 1m

@@ -391,8 +391,14 @@ components:
         digest: {$ref: "#/components/schemas/Digest"}
     ClusterStatus:
       type: object
-      required: [map_version, replication_factor, control_leader, control_members, nodes, shards, risks]
+      required: [cluster_id, protocol_version, questions_can_run, cached, cache_age_ms, map_version, replication_factor,
+        control_leader, control_members, nodes, shards, risks]
       properties:
+        cluster_id: {type: string}
+        protocol_version: {type: integer, description: The node protocol version that every member reads.}
+        questions_can_run: {type: boolean, description: False if a writable shard lacks a leader or a majority.}
+        cached: {type: boolean, description: True if no control leader confirmed the lists of nodes and replicas.}
+        cache_age_ms: {type: [integer, "null"], format: int64, description: The time since the last confirmation.}
         map_version: {type: integer, format: int64}
         replication_factor: {type: integer}
         control_leader: {type: [string, "null"]}
@@ -402,16 +408,19 @@ components:
         risks: {type: array, items: {type: string}}
     NodeStatus:
       type: object
-      required: [node_id, http_url, machine, zone, state, replica_count, leader_count, player_count]
+      required: [node_id, http_url, machine, zone, state, replica_count, leader_count, player_count, disk_free_bytes,
+        disk_total_bytes]
       properties:
         node_id: {type: string}
         http_url: {type: string}
         machine: {type: string}
         zone: {type: string}
-        state: {type: string, enum: [up, starting, down, draining, drained]}
+        state: {type: string, enum: [up, starting, down, draining, drained, unreachable, unknown]}
         replica_count: {type: integer}
         leader_count: {type: integer}
         player_count: {type: integer}
+        disk_free_bytes: {type: [integer, "null"], format: int64}
+        disk_total_bytes: {type: [integer, "null"], format: int64}
     ShardStatus:
       type: object
       required: [shard, state, leader, read_only, player_count, replicas]
@@ -427,7 +436,7 @@ components:
       required: [node_id, role, lag_entries]
       properties:
         node_id: {type: string}
-        role: {type: string, enum: [leader, follower, recovering, joining, down, unknown]}
+        role: {type: string, enum: [leader, follower, recovering, joining, down, unreachable, unknown]}
         lag_entries: {type: [integer, "null"], format: int64}
     QrCodeRequest:
       type: object

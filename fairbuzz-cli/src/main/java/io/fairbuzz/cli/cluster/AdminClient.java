@@ -8,6 +8,7 @@ import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.config.NodeConfig;
+import io.fairbuzz.server.transport.TlsFailures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -78,6 +79,13 @@ public final class AdminClient implements AutoCloseable {
                     .body();
         } catch (CompletionException exception) {
             Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
+            String certificateProblem = TlsFailures.findCertificateProblem(cause);
+            if (certificateProblem != null) {
+                throw new IOException(
+                        "the server's TLS certificate was refused: " + certificateProblem
+                                + ". It must name the URL's host, and a private authority needs --ca-file",
+                        cause);
+            }
             throw new IOException(
                     cause instanceof HostApiException refusal
                             ? refusal.getProblem().detail()

@@ -29,7 +29,10 @@ public final class ClusterAccess {
             description = "With --url: the cluster's client-keys.json (default: the key in FAIRBUZZ_API_KEY).")
     private @Nullable Path keysFile;
 
-    @Option(names = "--ca-file", paramLabel = "FILE", description = "PEM certificates to trust for HTTPS.")
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            description = "PEM certificates to trust for HTTPS (default: the manifest's ca_file, or the JDK's).")
     private @Nullable Path trustedCertificatesFile;
 
     public HostClientOptions resolveOptions() throws IOException {
@@ -42,7 +45,7 @@ public final class ClusterAccess {
                     .map(node -> URI.create(node.httpUrl()))
                     .toList();
             return HostClientOptions.of(nodeUrls, manifest.apiKey())
-                    .withTrustedCertificatesFile(trustedCertificatesFile);
+                    .withTrustedCertificatesFile(manifest.selectCaFile(trustedCertificatesFile));
         }
         String apiKey =
                 keysFile != null ? KeyFile.read(keysFile).apiKeys().getFirst() : System.getenv("FAIRBUZZ_API_KEY");

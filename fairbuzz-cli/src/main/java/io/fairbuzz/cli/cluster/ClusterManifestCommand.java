@@ -34,7 +34,12 @@ final class ClusterManifestCommand implements Callable<Integer> {
                     .filter(node -> node.state().equals("up"))
                     .map(node -> new NodeEntry(node.nodeId(), 0, node.httpUrl(), "", List.of()))
                     .toList();
-            new ClusterManifest(options.apiKey(), nodes).writeFile(outputFile);
+            Path caFile = options.trustedCertificatesFile();
+            new ClusterManifest(
+                            options.apiKey(),
+                            nodes,
+                            caFile == null ? null : caFile.toAbsolutePath().toString())
+                    .writeFile(outputFile);
             System.out.println("Wrote " + nodes.size() + " nodes to " + outputFile);
         }
         return 0;

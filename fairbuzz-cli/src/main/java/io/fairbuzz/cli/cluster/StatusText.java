@@ -4,6 +4,7 @@ import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
@@ -13,7 +14,7 @@ final class StatusText {
 
     static String formatStatus(ClusterStatus status) {
         List<List<Object>> nodeRows = new ArrayList<>();
-        nodeRows.add(List.of("NODE", "STATE", "MACHINE", "ZONE", "REPLICAS", "LEADS", "PLAYERS", "URL"));
+        nodeRows.add(List.of("NODE", "STATE", "MACHINE", "ZONE", "REPLICAS", "LEADS", "PLAYERS", "DISK FREE", "URL"));
         status.nodes()
                 .forEach(node -> nodeRows.add(List.of(
                         node.nodeId(),
@@ -23,6 +24,9 @@ final class StatusText {
                         node.replicaCount(),
                         node.leaderCount(),
                         node.playerCount(),
+                        node.diskFreeBytes() == null
+                                ? "-"
+                                : String.format(Locale.ROOT, "%.1f GiB", node.diskFreeBytes() / (double) (1 << 30)),
                         node.httpUrl())));
         List<List<Object>> shardRows = new ArrayList<>();
         shardRows.add(List.of("SHARD", "STATE", "LEADER", "PLAYERS", "REPLICAS"));
@@ -33,15 +37,28 @@ final class StatusText {
                         Objects.requireNonNullElse(shard.leader(), "-"),
                         shard.playerCount(),
                         shard.replicas().stream().map(StatusText::formatReplica).collect(Collectors.joining(", ")))));
-        String summary = "Control group %s, leader %s. Map version %d, replication factor %d."
-                .formatted(
-                        String.join(" ", status.controlMembers()),
-                        Objects.requireNonNullElse(status.controlLeader(), "none"),
-                        status.mapVersion(),
-                        status.replicationFactor());
+        String summary =
+                "Cluster %s, protocol version %d. Control group %s, leader %s. Map version %d, replication factor %d."
+                        .formatted(
+                                status.clusterId(),
+                                status.protocolVersion(),
+                                String.join(" ", status.controlMembers()),
+                                Objects.requireNonNullElse(status.controlLeader(), "none"),
+                                status.mapVersion(),
+                                status.replicationFactor());
         String risks =
                 status.risks().isEmpty() ? "Nothing is at risk." : "At risk:\n- " + String.join("\n- ", status.risks());
-        return String.join("\n", formatTable(nodeRows), formatTable(shardRows), summary, risks);
+        return String.join(
+                "\n", formatTable(nodeRows), formatTable(shardRows), summary + formatCacheNotice(status), risks);
+    }
+
+    private static String formatCacheNotice(ClusterStatus status) {
+        String age = status.cacheAgeMs() == null
+                ? "before the answering node started"
+                : status.cacheAgeMs() / 1000 + " s ago";
+        return status.cached()
+                ? "\nThe lists of nodes and replicas are cached: a control leader last confirmed them " + age + "."
+                : "";
     }
 
     private static String formatReplica(ReplicaStatus replica) {

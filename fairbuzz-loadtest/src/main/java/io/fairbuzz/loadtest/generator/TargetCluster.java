@@ -19,13 +19,13 @@ public final class TargetCluster {
     private final List<String> nodeIds;
     private final Map<String, String> nodeIdsByAuthority = new HashMap<>();
 
-    /** {@code trustedCertificatesFile} holds PEM certificates for TLS; null selects the JVM's trust store. */
+    /** {@code trustedCertificatesFile} holds PEM certificates for TLS; null selects those of the manifest. */
     public TargetCluster(ClusterManifest manifest, @Nullable Path trustedCertificatesFile) {
         List<URI> urls = manifest.nodes().stream()
                 .map(node -> URI.create(node.httpUrl()))
                 .toList();
-        this.clientOptions =
-                HostClientOptions.of(urls, manifest.apiKey()).withTrustedCertificatesFile(trustedCertificatesFile);
+        this.clientOptions = HostClientOptions.of(urls, manifest.apiKey())
+                .withTrustedCertificatesFile(manifest.selectCaFile(trustedCertificatesFile));
         this.nodeIds =
                 manifest.nodes().stream().map(ClusterManifest.NodeEntry::nodeId).toList();
         for (int index = 0; index < urls.size(); index++) {

@@ -1,15 +1,25 @@
 package io.fairbuzz.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fairbuzz.protocol.files.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The content of {@code cluster.json}: how to reach, and how to restart, the nodes of a cluster. */
-public record ClusterManifest(String apiKey, List<NodeEntry> nodes) {
+/**
+ * The content of {@code cluster.json}: how to reach, and how to restart, the nodes of a cluster.
+ *
+ * @param caFile the absolute path of PEM certificates to trust for HTTPS; null selects the JDK's trust store
+ */
+public record ClusterManifest(
+        String apiKey,
+        List<NodeEntry> nodes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String caFile) {
     public static final String FILE_NAME = "cluster.json";
 
     /**
@@ -31,6 +41,15 @@ public record ClusterManifest(String apiKey, List<NodeEntry> nodes) {
     public ClusterManifest {
         Objects.requireNonNull(apiKey, "api_key is missing");
         nodes = List.copyOf(Objects.requireNonNull(nodes, "nodes is missing"));
+    }
+
+    public ClusterManifest(String apiKey, List<NodeEntry> nodes) {
+        this(apiKey, nodes, null);
+    }
+
+    /** Returns {@code optionValue} if it is set, and otherwise {@code caFile}. */
+    public @Nullable Path selectCaFile(@Nullable Path optionValue) {
+        return optionValue != null || caFile == null ? optionValue : Paths.get(caFile);
     }
 
     public static ClusterManifest readFile(Path file) throws IOException {

@@ -6,11 +6,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The response of {@code GET /v1/cluster}; {@link ClusterJson} encodes it.
  *
- * @param controlLeader null if no control leader was reachable; the report is then the answering node's cached map,
- *     without leaders, lag or player counts
+ * @param protocolVersion the version that every member reads
+ * @param questionsCanRun false if there is no writable shard, or one is {@code unavailable}
+ * @param cached whether no control leader was reachable. The lists of members and replicas are then the answering
+ *     node's cached ones; their states are always current, or {@code unknown}.
+ * @param cacheAgeMs the time since a control leader confirmed the cached lists; null unless they are cached and have
+ *     been confirmed since the node started
  * @param risks one sentence for each problem; empty if the cluster is healthy
  */
 public record ClusterStatus(
+        String clusterId,
+        int protocolVersion,
+        boolean questionsCanRun,
+        boolean cached,
+        @Nullable Long cacheAgeMs,
         long mapVersion,
         int replicationFactor,
         @Nullable String controlLeader,
@@ -22,7 +31,8 @@ public record ClusterStatus(
     /**
      * One member.
      *
-     * @param state {@code up}, {@code starting}, {@code down}, {@code draining} or {@code drained}
+     * @param state {@code up}, {@code starting}, {@code draining}, {@code drained}, {@code down}, {@code unreachable} (no
+     *     reply to a probe, but not yet marked down) or {@code unknown} (not probed)
      * @param playerCount players connected to this node's gateway
      */
     public record NodeStatus(
@@ -33,13 +43,16 @@ public record ClusterStatus(
             String state,
             int replicaCount,
             int leaderCount,
-            int playerCount) {}
+            int playerCount,
+            @Nullable Long diskFreeBytes,
+            @Nullable Long diskTotalBytes) {}
 
     /**
      * One shard.
      *
      * @param state {@code healthy}, {@code moving} (a replica is being added or removed), {@code degraded} (a replica
-     *     is down or recovering), {@code unavailable} (no leader) or {@code unknown} (no control leader)
+     *     is down or recovering), {@code unavailable} (no leader or no majority) or {@code unknown} (a node was not
+     *     probed)
      * @param playerCount players seated in this shard's rooms
      */
     public record ShardStatus(
@@ -53,7 +66,8 @@ public record ClusterStatus(
     /**
      * One replica.
      *
-     * @param role {@code leader}, {@code follower}, {@code recovering}, {@code joining}, {@code down} or {@code unknown}
+     * @param role {@code leader}, {@code follower}, {@code recovering}, {@code joining}, {@code down},
+     *     {@code unreachable} or {@code unknown}
      * @param lagEntries log entries by which it trails the most advanced replica, as of their last heartbeats
      */
     public record ReplicaStatus(

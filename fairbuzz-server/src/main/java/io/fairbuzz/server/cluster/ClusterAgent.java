@@ -7,7 +7,9 @@ import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.replication.ReplicaStatus;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.storage.DiskSpace;
 import io.fairbuzz.server.transport.NodeTransport;
+import io.fairbuzz.server.transport.ProtocolVersions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -224,12 +226,20 @@ public final class ClusterAgent implements AutoCloseable {
                     status.term(),
                     status.appliedIndex(),
                     shard == Assignment.CONTROL_GROUP ? 0 : services.getSeatCount(shard),
-                    groups.getCompletedMoveVersion(shard)));
+                    groups.getCompletedMoveVersion(shard),
+                    status.disagreeingNodes()));
         });
         ClusterMap map = cache.getMap();
         Member member = new Member(
                 node.nodeId(), node.clientUrl(), node.peerAdvertise(), node.machine(), node.zone(), !stopping, false);
-        return new Heartbeat(member, map.version, recovery.isDone() && !stopping, services.getPlayerCount(), reports);
+        return new Heartbeat(
+                member,
+                ProtocolVersions.SUPPORTED.max(),
+                map.version,
+                recovery.isDone() && !stopping,
+                services.getPlayerCount(),
+                DiskSpace.measureSpace(node.dataDirectory()),
+                reports);
     }
 
     private boolean isLeaving() {

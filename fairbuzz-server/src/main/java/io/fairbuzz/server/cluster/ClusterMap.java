@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the control group's state: the members and the assignment of every Raft group. */
 final class ClusterMap {
-    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0);
+    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0, 0);
 
     /** Random, and chosen by the first control leader, so that two clusters with equal keys never mix their maps. */
     final String clusterId;
@@ -20,6 +20,7 @@ final class ClusterMap {
     /** Shard IDs are never reused, because room IDs embed them. */
     final int nextShardId;
 
+    final int protocolVersion;
     final List<Member> members;
     final List<Member> availableMembers;
     final List<Integer> shardIds;
@@ -35,10 +36,12 @@ final class ClusterMap {
             long version,
             Map<String, Member> membersById,
             Map<Integer, Assignment> assignmentsByShard,
-            int nextShardId) {
+            int nextShardId,
+            int protocolVersion) {
         this.clusterId = clusterId;
         this.version = version;
         this.nextShardId = nextShardId;
+        this.protocolVersion = protocolVersion;
         this.membersById = membersById;
         this.assignmentsByShard = assignmentsByShard;
         this.members = List.copyOf(membersById.values());
@@ -71,7 +74,13 @@ final class ClusterMap {
             change.removedShardIds().forEach(newAssignments::remove);
         }
         MapChange last = changes.getLast();
-        return new ClusterMap(last.clusterId(), last.version(), newMembers, newAssignments, last.nextShardId());
+        return new ClusterMap(
+                last.clusterId(),
+                last.version(),
+                newMembers,
+                newAssignments,
+                last.nextShardId(),
+                last.protocolVersion());
     }
 
     MapChange toSnapshot() {
@@ -84,7 +93,8 @@ final class ClusterMap {
                 List.of(),
                 List.copyOf(getAssignments()),
                 List.of(),
-                nextShardId);
+                nextShardId,
+                protocolVersion);
     }
 
     /** Returns the assignments in shard order, the control group's first. */

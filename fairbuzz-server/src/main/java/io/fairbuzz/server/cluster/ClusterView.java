@@ -32,6 +32,12 @@ public interface ClusterView {
     /** Returns the WebSocket URLs that end every endpoint list, because they are expected to outlast its nodes. */
     List<String> getFallbackEndpoints();
 
+    /**
+     * Returns the protocol version that every member reads, and so the highest in which a log record may be written. It
+     * never falls: a node with an older release can no longer join.
+     */
+    int getProtocolVersion();
+
     /** Calls {@code listener}, which must not block, after each change. */
     void addChangeListener(Runnable listener);
 }

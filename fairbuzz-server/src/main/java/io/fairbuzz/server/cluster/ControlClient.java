@@ -18,6 +18,7 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,9 @@ public final class ControlClient implements ClusterAdmin {
     private final AtomicReference<@Nullable String> suggestedContact = new AtomicReference<>();
     /** The node that recorded the last heartbeat, if any did. */
     private volatile @Nullable String leader;
+
+    /** When a control leader last confirmed the cached map. */
+    private volatile @Nullable Long confirmedAtNanos;
 
     private volatile String lastRefusal = "";
     // Owned by the one thread that sends heartbeats.
@@ -85,6 +89,7 @@ public final class ControlClient implements ClusterAdmin {
         failureCount = newLeader == null ? failureCount + 1 : 0;
         String suggested = suggestedContact.get();
         if (newLeader != null) {
+            confirmedAtNanos = System.nanoTime();
             lastLeader = newLeader;
             suggestedContact.set(null);
         } else if (suggested != null) {
@@ -101,9 +106,32 @@ public final class ControlClient implements ClusterAdmin {
 
     @Override
     public CompletableFuture<ClusterStatus> getStatus() {
-        return sendRequest(leader, MessageType.CLUSTER_STATUS, Map.of(), ClusterStatus.class)
-                .exceptionallyAsync(
-                        failure -> StatusBuilder.buildStatus(config, cache.getMap(), new HeartbeatTable(), null));
+        return requestStatus(leader).exceptionallyComposeAsync(_ -> {
+            ClusterMap map = cache.getMap();
+            return NodeReports.collectReports(map.members, new HeartbeatTable(), this::probeNode)
+                    .thenCompose(reports -> {
+                        // The heartbeats take several timeouts to find the successor of a silent leader.
+                        Assignment control = map.findAssignment(Assignment.CONTROL_GROUP);
+                        return requestStatus(
+                                        control == null
+                                                ? null
+                                                : reports.heartbeats().findLeader(control))
+                                .exceptionallyAsync(
+                                        _ -> StatusBuilder.buildStatus(config, map, reports, null, findMapAgeMillis()));
+                    });
+        });
+    }
+
+    private CompletableFuture<ClusterStatus> requestStatus(@Nullable String nodeId) {
+        long timeoutMillis =
+                NodeReports.PROBE_TIMEOUT.toMillis() + Heartbeat.computeIntervalMillis(config, cache.getMap());
+        return sendRequest(nodeId, MessageType.CLUSTER_STATUS, Map.of(), ClusterStatus.class)
+                .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private @Nullable Long findMapAgeMillis() {
+        Long sinceNanos = confirmedAtNanos;
+        return sinceNanos == null ? null : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - sinceNanos);
     }
 
     @Override

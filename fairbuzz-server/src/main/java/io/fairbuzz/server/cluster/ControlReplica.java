@@ -64,8 +64,13 @@ final class ControlReplica implements ReplicatedStateMachine {
         return planner != null;
     }
 
-    ClusterStatus buildStatus(String localNodeId) {
-        return StatusBuilder.buildStatus(config, appliedMap, requirePlanner().heartbeats, localNodeId);
+    CompletableFuture<ClusterStatus> buildStatus(String localNodeId, ControlClient client) {
+        ClusterMap map = appliedMap;
+        return NodeReports.collectReports(
+                        map.members.stream().filter(Member::live).toList(),
+                        requirePlanner().heartbeats.copyCurrentHeartbeats(),
+                        client::probeNode)
+                .thenApply(reports -> StatusBuilder.buildStatus(config, map, reports, localNodeId, null));
     }
 
     CompletableFuture<Long> confirmVersion() {

@@ -54,8 +54,7 @@ final class ControlServer {
         registerHandler(
                 MessageType.CLUSTER_STATUS,
                 Object.class,
-                _ -> CompletableFuture.completedFuture(
-                        requireControlReplica().buildStatus(transport.getLocalNodeId())));
+                _ -> requireControlReplica().buildStatus(transport.getLocalNodeId(), client));
         registerHandler(MessageType.ADMIN, AdminRequest.class, request -> switch (request.action()) {
             case PROBE -> CompletableFuture.completedFuture(new AdminRequest.Reply(localHeartbeat.get(), null, null));
             case CONFIRM_VERSION ->

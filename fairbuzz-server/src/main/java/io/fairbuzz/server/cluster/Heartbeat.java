@@ -1,6 +1,7 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.storage.DiskSpace;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,13 +10,22 @@ import org.jspecify.annotations.Nullable;
  * lacks.
  *
  * @param member the sender's addresses and labels; {@code live} is false while it shuts down
+ * @param protocolVersion the highest that the sender supports
  */
-record Heartbeat(Member member, long mapVersion, boolean ready, int playerCount, List<ReplicaReport> replicas) {
+record Heartbeat(
+        Member member,
+        int protocolVersion,
+        long mapVersion,
+        boolean ready,
+        int playerCount,
+        DiskSpace disk,
+        List<ReplicaReport> replicas) {
 
     /**
      * The state of one running replica.
      *
      * @param completedMoveVersion the version of the last {@link Assignment.Move} that it committed as leader, or 0
+     * @param disagreeingNodes members whose digest of the applied entries differs
      */
     record ReplicaReport(
             int shard,
@@ -24,7 +34,8 @@ record Heartbeat(Member member, long mapVersion, boolean ready, int playerCount,
             long term,
             long appliedIndex,
             int seatCount,
-            long completedMoveVersion) {}
+            long completedMoveVersion,
+            List<String> disagreeingNodes) {}
 
     /**
      * The answer to a heartbeat.

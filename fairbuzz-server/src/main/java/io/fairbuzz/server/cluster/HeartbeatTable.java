@@ -72,6 +72,15 @@ final class HeartbeatTable {
         return entry != null && nowMillis - entry.receivedAtMillis < DOWN_INTERVAL_COUNT * intervalMillis;
     }
 
+    /** Returns a table of the heartbeats whose successors are not late yet. */
+    HeartbeatTable copyCurrentHeartbeats() {
+        HeartbeatTable copy = new HeartbeatTable();
+        entries.values().stream()
+                .filter(entry -> nowMillis - entry.receivedAtMillis < intervalMillis * 3 / 2)
+                .forEach(entry -> copy.recordHeartbeat(entry.heartbeat));
+        return copy;
+    }
+
     /** Returns null if the node is down or has not reported yet. */
     @Nullable
     Heartbeat findHeartbeat(String nodeId) {

@@ -6,6 +6,7 @@ import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.storage.Directories;
+import io.fairbuzz.server.transport.ProtocolVersions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ final class LocalReplicas {
     private boolean wasRegistered;
 
     private Map<Assignment, List<Member>> storedPeers = Map.of();
+    private int storedProtocolVersion;
     private Set<Integer> obsoleteShardIds = Set.of();
 
     LocalReplicas(
@@ -78,6 +80,10 @@ final class LocalReplicas {
                 startReplica(Assignment.CONTROL_GROUP, cluster.founders());
             }
             return;
+        }
+        if (map.protocolVersion > ProtocolVersions.SUPPORTED.max()) {
+            throw new IllegalStateException("the cluster writes protocol version " + map.protocolVersion
+                    + ", but this release supports " + ProtocolVersions.SUPPORTED);
         }
         if (wasRegistered && !isRegistered(map) && map.findMember(node.nodeId()) != null) {
             // Two processes with one ID would have one vote each.
@@ -134,9 +140,10 @@ final class LocalReplicas {
                         assignment.getHosts().stream().map(map::findMember).toList());
             }
         }
-        if (!peers.equals(storedPeers)) {
+        if (!peers.equals(storedPeers) || map.protocolVersion != storedProtocolVersion) {
             MapFile.writeSnapshot(node.dataDirectory(), map);
             storedPeers = peers;
+            storedProtocolVersion = map.protocolVersion;
         }
     }
 

@@ -1,6 +1,7 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.transport.ProtocolVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -125,6 +126,11 @@ public final class MapCache implements ClusterView {
     @Override
     public List<String> getFallbackEndpoints() {
         return configuredFallbackEndpoints.isEmpty() ? map.controlEndpoints : configuredFallbackEndpoints;
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        return Math.max(map.protocolVersion, ProtocolVersions.SUPPORTED.min());
     }
 
     @Override

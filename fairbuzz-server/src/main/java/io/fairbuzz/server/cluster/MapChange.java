@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param members added or replaced members
  * @param assignments added or replaced assignments
+ * @param protocolVersion see {@link ClusterView#getProtocolVersion}; 0 in a change that release 0.1.0 wrote
  */
 record MapChange(
         int format,
@@ -18,7 +19,8 @@ record MapChange(
         List<String> removedNodeIds,
         List<Assignment> assignments,
         List<Integer> removedShardIds,
-        int nextShardId) {
+        int nextShardId,
+        int protocolVersion) {
     static final int FORMAT = 1;
 
     MapChange {

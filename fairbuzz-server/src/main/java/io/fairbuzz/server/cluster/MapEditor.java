@@ -11,11 +11,13 @@ final class MapEditor {
     final Map<String, Member> members = new TreeMap<>();
     final Map<Integer, Assignment> assignments = new TreeMap<>();
     int nextShardId;
+    int protocolVersion;
     private final ClusterMap base;
 
     MapEditor(ClusterMap base) {
         this.base = base;
         this.nextShardId = base.nextShardId;
+        this.protocolVersion = base.protocolVersion;
         base.members.forEach(this::putMember);
         base.getAssignments().forEach(this::putAssignment);
     }
@@ -61,7 +63,8 @@ final class MapEditor {
         if (changedMembers.isEmpty()
                 && removedNodeIds.isEmpty()
                 && changedAssignments.isEmpty()
-                && removedShardIds.isEmpty()) {
+                && removedShardIds.isEmpty()
+                && protocolVersion == base.protocolVersion) {
             return null;
         }
         return new MapChange(
@@ -73,6 +76,7 @@ final class MapEditor {
                 removedNodeIds,
                 changedAssignments,
                 removedShardIds,
-                nextShardId);
+                nextShardId,
+                protocolVersion);
     }
 }

@@ -36,6 +36,10 @@ final class MapPlanner {
     /** Throws IllegalStateException if the sender may not join. */
     void recordHeartbeat(ClusterMap map, Heartbeat heartbeat) {
         Member member = heartbeat.member();
+        if (heartbeat.protocolVersion() < map.protocolVersion) {
+            throw new IllegalStateException("the cluster writes protocol version " + map.protocolVersion
+                    + ", but the release of node " + member.nodeId() + " reads at most " + heartbeat.protocolVersion());
+        }
         Heartbeat previous = heartbeats.findHeartbeat(member.nodeId());
         if (previous != null
                 && previous.member().live()
@@ -80,6 +84,7 @@ final class MapPlanner {
             addFoundingGroups(map);
         }
         recordProgress(map);
+        raiseProtocolVersion(map);
         Set<String> lostNodeIds = map.members.keySet().stream()
                 .filter(nodeId -> heartbeats.getDownMillis(nodeId)
                         >= config.rebuildDelay().toMillis())
@@ -99,6 +104,16 @@ final class MapPlanner {
         }
         removeUnusedMembers(map, lostNodeIds);
         return map.computeChange(base.version == 0 ? HexFormat.of().toHexDigits(random.nextLong()) : base.clusterId);
+    }
+
+    /** A member that is down may return with its old release, so it prevents the change until it is removed. */
+    private void raiseProtocolVersion(MapEditor map) {
+        int commonVersion = map.members.keySet().stream()
+                .map(heartbeats::findHeartbeat)
+                .mapToInt(heartbeat -> heartbeat == null ? 0 : heartbeat.protocolVersion())
+                .min()
+                .orElse(0);
+        map.protocolVersion = Math.max(map.protocolVersion, commonVersion);
     }
 
     private void addFoundingGroups(MapEditor map) {

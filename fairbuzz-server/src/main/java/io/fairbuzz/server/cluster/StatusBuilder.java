@@ -9,28 +9,36 @@ import io.fairbuzz.server.config.ClusterConfig;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Combines a map and the latest heartbeats into one {@link ClusterStatus}. */
+/** Combines a map and the current reports of its members into one {@link ClusterStatus}. */
 final class StatusBuilder {
     private final ClusterMap map;
     private final HeartbeatTable heartbeats;
+    private final Set<String> unreachableNodeIds;
     private final @Nullable String controlLeader;
     private final List<String> risks = new ArrayList<>();
     private final Map<String, Integer> replicaCounts = new HashMap<>();
     private final Map<String, Integer> leaderCounts = new HashMap<>();
 
-    private StatusBuilder(ClusterMap map, HeartbeatTable heartbeats, @Nullable String controlLeader) {
+    private StatusBuilder(ClusterMap map, NodeReports reports, @Nullable String controlLeader) {
         this.map = map;
-        this.heartbeats = heartbeats;
+        this.heartbeats = reports.heartbeats();
+        this.unreachableNodeIds = reports.unreachableNodeIds();
         this.controlLeader = controlLeader;
     }
 
     static ClusterStatus buildStatus(
-            ClusterConfig config, ClusterMap map, HeartbeatTable heartbeats, @Nullable String controlLeader) {
-        StatusBuilder builder = new StatusBuilder(map, heartbeats, controlLeader);
+            ClusterConfig config,
+            ClusterMap map,
+            NodeReports reports,
+            @Nullable String controlLeader,
+            @Nullable Long cacheAgeMillis) {
+        StatusBuilder builder = new StatusBuilder(map, reports, controlLeader);
         builder.addClusterRisks(config);
         List<ShardStatus> shards = new ArrayList<>();
         for (Assignment assignment : map.getAssignments()) {
@@ -40,7 +48,22 @@ final class StatusBuilder {
                 shards.add(status);
             }
         }
+        List<ShardStatus> writableShards =
+                shards.stream().filter(shard -> !shard.readOnly()).toList();
+        long unavailableCount = writableShards.stream()
+                .filter(shard -> shard.state().equals("unavailable"))
+                .count();
+        if (unavailableCount > 0) {
+            builder.risks.addFirst(
+                    "Questions cannot run in the rooms of %d of %d shards, which lack a leader or a majority of their replicas."
+                            .formatted(unavailableCount, writableShards.size()));
+        }
         return new ClusterStatus(
+                map.clusterId,
+                map.protocolVersion,
+                unavailableCount == 0 && !writableShards.isEmpty(),
+                controlLeader == null,
+                cacheAgeMillis,
                 map.version,
                 config.replicationFactor(),
                 controlLeader,
@@ -52,8 +75,7 @@ final class StatusBuilder {
 
     private void addClusterRisks(ClusterConfig config) {
         if (controlLeader == null) {
-            risks.add(
-                    "The control group has no reachable leader: rounds continue, but no replica is rebuilt or moved.");
+            risks.add("The control group has no reachable leader: no replica is rebuilt or moved.");
         }
         if (map.shardIdsForNewRooms.isEmpty()) {
             risks.add("No shard takes new rooms yet: " + map.members.size() + " of cluster.initial_node_count="
@@ -67,9 +89,51 @@ final class StatusBuilder {
         if (config.replicationFactor() == 1) {
             risks.add("The replication factor is 1: the loss of one disk loses rulings.");
         }
-        map.members.stream()
-                .filter(member -> !member.live() && !member.draining())
-                .forEach(member -> risks.add("Node " + member.nodeId() + " is down."));
+        map.members.forEach(this::addNodeRisks);
+    }
+
+    private void addNodeRisks(Member member) {
+        String state = findAbsenceState(member.nodeId());
+        if (state != null && !state.equals("unknown") && !member.draining()) {
+            risks.add("Node " + member.nodeId() + " is " + state + ".");
+        }
+        Heartbeat heartbeat = heartbeats.findHeartbeat(member.nodeId());
+        if (heartbeat == null) {
+            return;
+        }
+        if (heartbeat.disk().isLow()) {
+            risks.add(String.format(
+                    Locale.ROOT,
+                    "The disk of node %s has %,d of %,d MiB free. A node stops when its disk is full.",
+                    member.nodeId(),
+                    heartbeat.disk().freeBytes() >> 20,
+                    heartbeat.disk().totalBytes() >> 20));
+        }
+        for (ReplicaReport report : heartbeat.replicas()) {
+            if (!report.disagreeingNodes().isEmpty()) {
+                risks.add("The replica of %s on node %s differs from that on %s."
+                        .formatted(
+                                Assignment.describeGroup(report.shard()),
+                                member.nodeId(),
+                                String.join(" and ", report.disagreeingNodes())));
+            }
+        }
+    }
+
+    /** Returns null if the node has just reported that it runs. */
+    private @Nullable String findAbsenceState(String nodeId) {
+        Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
+        if (heartbeat != null) {
+            return heartbeat.member().live() ? null : "down";
+        } else if (!map.isLive(nodeId)) {
+            return "down";
+        }
+        return unreachableNodeIds.contains(nodeId) ? "unreachable" : "unknown";
+    }
+
+    /** Returns whether the node is known not to respond. One that is shutting down still does. */
+    private boolean isSilent(String nodeId) {
+        return heartbeats.findHeartbeat(nodeId) == null && !"unknown".equals(findAbsenceState(nodeId));
     }
 
     private ShardStatus describeGroup(Assignment assignment) {
@@ -85,7 +149,7 @@ final class StatusBuilder {
             String role = nodeId.equals(leader) ? "leader" : describeRole(assignment, nodeId, report);
             replicas.add(new ReplicaStatus(nodeId, role, report == null ? null : highestIndex - report.appliedIndex()));
         }
-        String state = controlLeader == null ? "unknown" : assessGroup(assignment, leader, replicas);
+        String state = assessGroup(assignment, leader, replicas);
         return new ShardStatus(
                 assignment.shard(),
                 state,
@@ -96,8 +160,9 @@ final class StatusBuilder {
     }
 
     private String describeRole(Assignment assignment, String nodeId, @Nullable ReplicaReport report) {
-        if (!map.isLive(nodeId)) {
-            return "down";
+        String absenceState = findAbsenceState(nodeId);
+        if (absenceState != null) {
+            return absenceState;
         } else if (!assignment.replicas().contains(nodeId)) {
             return "joining";
         } else if (report == null) {
@@ -115,13 +180,18 @@ final class StatusBuilder {
         if (ReplicaPlacer.countMachines(members) < members.size()) {
             risks.add(name + " has two replicas on one machine.");
         }
+        if (assignment.replicas().stream().map(this::findAbsenceState).anyMatch("unknown"::equals)) {
+            return "unknown";
+        }
         List<String> problems = replicas.stream()
-                .filter(replica -> List.of("down", "unknown", "recovering").contains(replica.role()))
+                .filter(replica ->
+                        List.of("down", "unreachable", "unknown", "recovering").contains(replica.role()))
                 .map(replica -> replica.nodeId() + " is " + replica.role())
                 .toList();
         String detail = problems.isEmpty() ? "." : ": " + String.join(", ", problems) + ".";
-        if (leader == null) {
-            risks.add(name + " has no leader" + detail);
+        if (leader == null
+                || 2 * assignment.replicas().stream().filter(this::isSilent).count() >= members.size()) {
+            risks.add(name + (leader == null ? " has no leader" : " has no majority") + detail);
             return "unavailable";
         } else if (!problems.isEmpty()) {
             risks.add(name + " is below full replication" + detail);
@@ -145,15 +215,16 @@ final class StatusBuilder {
         boolean empty = replicaCount == 0
                 && !map.getHosts(Assignment.CONTROL_GROUP).contains(nodeId)
                 && (heartbeat == null ? !member.live() : playerCount == 0);
+        String absenceState = findAbsenceState(nodeId);
         String state;
         if (member.draining() && empty) {
             state = "drained";
-        } else if (!member.live()) {
-            state = "down";
+        } else if (absenceState != null) {
+            state = absenceState;
         } else if (member.draining()) {
             state = "draining";
         } else {
-            state = heartbeat == null || heartbeat.ready() ? "up" : "starting";
+            state = heartbeat != null && heartbeat.ready() ? "up" : "starting";
         }
         return new NodeStatus(
                 nodeId,
@@ -163,6 +234,8 @@ final class StatusBuilder {
                 state,
                 replicaCount,
                 leaderCounts.getOrDefault(nodeId, 0),
-                playerCount);
+                playerCount,
+                heartbeat == null ? null : heartbeat.disk().freeBytes(),
+                heartbeat == null ? null : heartbeat.disk().totalBytes());
     }
 }

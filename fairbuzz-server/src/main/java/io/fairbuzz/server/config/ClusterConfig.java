@@ -33,9 +33,10 @@ public record ClusterConfig(
         if (seeds.isEmpty()) {
             throw new ConfigException("required setting cluster.seeds is missing");
         }
-        if (founders.isEmpty()
-                || founders.size() > 5
-                || founders.stream().distinct().count() < founders.size()) {
+        if (founders.isEmpty()) {
+            founders = seeds.stream().map(Seed::nodeId).toList();
+        }
+        if (founders.size() > 5 || founders.stream().distinct().count() < founders.size()) {
             throw new ConfigException(
                     "cluster.founders", String.join(",", founders), "expected 1 to 5 distinct node IDs");
         }

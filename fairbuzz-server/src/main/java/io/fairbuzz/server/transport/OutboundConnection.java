@@ -13,7 +13,6 @@ import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.charset.StandardCharsets;
-import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -174,25 +173,16 @@ final class OutboundConnection extends Connection {
         if (cause instanceof TransportException refusal) {
             return refusal;
         }
-        String detail = destination + ": " + describeFailure(cause);
+        String certificateProblem = TlsFailures.findCertificateProblem(cause);
+        String detail = destination + ": "
+                + (certificateProblem == null
+                        ? cause
+                        : "its certificate was not issued by this node's ca.crt: " + certificateProblem);
         return established
                 ? new TransportException(Reason.DISCONNECTED, "lost the connection to " + detail)
                 : new TransportException(
                         isRefusal(cause) ? Reason.CONNECTION_REFUSED : Reason.NOT_DELIVERED,
                         "cannot connect to " + detail);
-    }
-
-    /** The TLS library's own message is the same for every cause. */
-    private static String describeFailure(Throwable failure) {
-        Throwable rootCause = failure;
-        boolean certificateRefused = false;
-        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-            rootCause = cause;
-            certificateRefused |= cause instanceof CertificateException;
-        }
-        return certificateRefused
-                ? "TLS handshake failed: its certificate was not issued by this node's ca.crt (" + rootCause + ")"
-                : rootCause.toString();
     }
 
     /** A dying process, or a proxy in front of a dead one, accepts a connection and then resets or closes it. */

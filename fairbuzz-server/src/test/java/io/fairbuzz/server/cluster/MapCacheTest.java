@@ -78,6 +78,7 @@ class MapCacheTest {
                 List.of(),
                 List.of(assignment),
                 List.of(version - 1),
-                version + 1);
+                version + 1,
+                2);
     }
 }

@@ -8,6 +8,7 @@ import io.fairbuzz.protocol.cluster.ClusterStatus.NodeStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.ShardStatus;
 import io.fairbuzz.server.config.HostPort;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -212,9 +213,31 @@ class MapPlannerTest {
         PlannerFixture cluster = PlannerFixture.formCluster(3);
         Member duplicate = new Member("n2", "http://other", new HostPort("other", 1), "other", "z0", true, false);
 
-        assertThatThrownBy(() ->
-                        cluster.planner.recordHeartbeat(cluster.map, new Heartbeat(duplicate, 0, false, 0, List.of())))
+        assertThatThrownBy(() -> cluster.planner.recordHeartbeat(
+                        cluster.map, new Heartbeat(duplicate, 2, 0, false, 0, cluster.disk, List.of())))
                 .hasMessage("node.id=n2 is in use by the running node at n2:1");
+    }
+
+    @Test
+    void raisesTheProtocolVersionOnlyOnceEveryMemberSupportsItAndThenRefusesOlderNodes() {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        cluster.protocolVersions.putAll(Map.of("n1", 4, "n2", 3));
+        cluster.runSeconds(3);
+        assertThat(cluster.map.protocolVersion).isEqualTo(2);
+
+        Member lastNode = cluster.runningNodes.remove("n3");
+        cluster.runSeconds(10);
+        cluster.replaceControlLeader();
+        cluster.runSeconds(15);
+        assertThat(cluster.map.protocolVersion).isEqualTo(2);
+
+        cluster.protocolVersions.put("n3", 3);
+        cluster.runningNodes.put("n3", lastNode);
+        cluster.runSeconds(1);
+        assertThat(cluster.map.protocolVersion).isEqualTo(3);
+
+        cluster.protocolVersions.put("n3", 2);
+        assertThatThrownBy(() -> cluster.runSeconds(1)).hasMessageContainingAll("version 3", "n3 reads at most 2");
     }
 
     @Test

@@ -7,11 +7,13 @@ import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.HostPort;
+import io.fairbuzz.server.storage.DiskSpace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -21,6 +23,8 @@ final class PlannerFixture {
 
     final Map<String, Member> runningNodes = new TreeMap<>();
     final ClusterConfig config;
+    final Map<String, Integer> protocolVersions = new HashMap<>();
+    DiskSpace disk = new DiskSpace(50L << 30, 100L << 30);
     MapPlanner planner;
     ClusterMap map = ClusterMap.EMPTY;
     int startedMoveCount;
@@ -85,7 +89,7 @@ final class PlannerFixture {
     }
 
     ClusterStatus getStatus() {
-        return StatusBuilder.buildStatus(config, map, planner.heartbeats, "n1");
+        return StatusBuilder.buildStatus(config, map, new NodeReports(planner.heartbeats, Set.of()), "n1", null);
     }
 
     private void sendHeartbeats() {
@@ -112,11 +116,20 @@ final class PlannerFixture {
                                 1,
                                 1,
                                 0,
-                                moved ? assignment.move().version() : 0));
+                                moved ? assignment.move().version() : 0,
+                                List.of()));
             }
         }
         runningNodes.forEach((nodeId, member) -> planner.recordHeartbeat(
-                map, new Heartbeat(member, map.version, true, 0, reports.getOrDefault(nodeId, List.of()))));
+                map,
+                new Heartbeat(
+                        member,
+                        protocolVersions.getOrDefault(nodeId, 2),
+                        map.version,
+                        true,
+                        0,
+                        disk,
+                        reports.getOrDefault(nodeId, List.of()))));
     }
 
     private void checkInvariants() {

@@ -1,0 +1,82 @@
+package io.fairbuzz.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.protocol.cluster.ClusterStatus.NodeStatus;
+import io.fairbuzz.protocol.cluster.ClusterStatus.ShardStatus;
+import io.fairbuzz.server.storage.DiskSpace;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatusBuilderTest {
+    private final List<String> probedNodeIds = new ArrayList<>();
+
+    @Test
+    void twoDeadNodesOfThreeStopQuestionsAlthoughTheCachedMapListsThemAsLive() {
+        ClusterStatus status = probeCluster(PlannerFixture.formCluster(3), new HeartbeatTable(), "n2", "n3");
+
+        assertThat(status.questionsCanRun()).isFalse();
+        assertThat(status.cached()).isTrue();
+        assertThat(status.risks().getFirst()).startsWith("Questions cannot run in the rooms of 3 of 3 shards");
+        assertThat(status.nodes()).map(NodeStatus::state).containsExactly("up", "unreachable", "unreachable");
+    }
+
+    @Test
+    void oneDeadNodeOfThreeOnlyDegradesTheShardsThatItDoesNotLead() {
+        ClusterStatus status = probeCluster(PlannerFixture.formCluster(3), new HeartbeatTable(), "n3");
+
+        assertThat(status.shards())
+                .map(ShardStatus::state)
+                .containsExactlyInAnyOrder("degraded", "degraded", "unavailable");
+    }
+
+    @Test
+    void nodesWithCurrentHeartbeatsAreNotProbed() {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        cluster.runningNodes.remove("n3");
+        cluster.runSeconds(1);
+
+        probeCluster(cluster, cluster.planner.heartbeats.copyCurrentHeartbeats(), "n3");
+
+        assertThat(probedNodeIds).containsExactly("n3");
+    }
+
+    @Test
+    void nodesBeyondTheProbeLimitAreUnknown() {
+        ClusterStatus status =
+                probeCluster(PlannerFixture.formCluster(NodeReports.MAX_PROBE_COUNT + 2), new HeartbeatTable());
+
+        assertThat(status.nodes())
+                .filteredOn(node -> node.state().equals("unknown"))
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 100000, 3", "9000, 100000, 3", "11000, 100000, 0", "900, 2000, 3", "30000, 4000000, 0"})
+    void nearlyFullDiskIsARisk(long freeMebibytes, long totalMebibytes, int expectedRiskCount) {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        cluster.disk = new DiskSpace(freeMebibytes << 20, totalMebibytes << 20);
+        cluster.runSeconds(1);
+
+        assertThat(cluster.getStatus().risks())
+                .hasSize(expectedRiskCount)
+                .allMatch(risk -> risk.startsWith("The disk of node"));
+    }
+
+    private ClusterStatus probeCluster(PlannerFixture cluster, HeartbeatTable knownHeartbeats, String... deadNodeIds) {
+        NodeReports reports = NodeReports.collectReports(cluster.map.members, knownHeartbeats, nodeId -> {
+                    probedNodeIds.add(nodeId);
+                    return List.of(deadNodeIds).contains(nodeId)
+                            ? CompletableFuture.failedFuture(new IOException("connection refused"))
+                            : CompletableFuture.completedFuture(cluster.planner.heartbeats.findHeartbeat(nodeId));
+                })
+                .join();
+        return StatusBuilder.buildStatus(cluster.config, cluster.map, reports, null, 1000L);
+    }
+}
