@@ -1,7 +1,7 @@
 # Tests on a machine that stalls
 
 A build machine can stop a process or an fsync for half a second. We read the tests with sockets or processes for what that would break,
-and then ran them under `experiments/stalls/run_with_stalls.py`.
+and then ran them under `tools/stalls/run_with_stalls.py`.
 
 | Found by | Problem | Change |
 |---|---|---|

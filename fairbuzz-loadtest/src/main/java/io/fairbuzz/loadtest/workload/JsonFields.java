@@ -55,7 +55,10 @@ final class JsonFields {
     }
 
     long getLong(String name) {
-        return getValue(name, value -> value.isIntegralNumber() && value.canConvertToLong(), "a 64-bit integer")
+        return getValue(
+                        name,
+                        value -> value.canConvertToExactIntegral() && value.canConvertToLong(),
+                        "a 64-bit integer")
                 .longValue();
     }
 

@@ -23,7 +23,7 @@ public final class RttTrace {
 
     /** Reads a {@code time_ms,rtt_ms} file. A lost probe costs twice the last measured RTT plus 200 ms. */
     public static RttTrace readFile(Path file) throws IOException {
-        List<double[]> rows = CsvFile.readRows(file, "time_ms,rtt_ms");
+        List<double[]> rows = CsvFile.readRows(file, "time_ms", "rtt_ms");
         // The trace loops, so a loss in the first row follows the last measurement.
         double previousMillis = rows.reversed().stream()
                 .mapToDouble(row -> row[1])

@@ -30,6 +30,8 @@ class WorkloadFileTest {
             'join_events': [{'round': 1, 'rate': 1}] | unknown field join_events[0].rate
             'faults': [{'round': 1, 'node': 'n1'}] | unknown field faults[0].node
             'faults': [{'round': 1, 'action': 'Kill'}] | faults[0].action must be one of [pause, kill,
+            'faults': [{'round': 1, 'action': 'kill', 'share': 1}] | unknown field faults[0].share
+            'faults': [{'round': 1, 'action': 'reset_clients', 'share': 2}] | faults[0].share must be a number from 0 to 1
             'faults': [{'round': 2}] | faults[0].round must be an integer from 1 to 1, but is 2
             'link_events': [{'round': 1, 'duration_ms': 1, 'link': 'wifi'}] | link_events[0].link must be one of [fiber]
             'links': [{'name': 'a', 'share': 0.5, 'rtt_ms': 1}] | links[].share must add up to 1
@@ -63,7 +65,12 @@ class WorkloadFileTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"time_ms,rtt_ms\n0,30\n100,\n200,50\n", "\uFEFFTime_MS, RTT_ms\r\n0, 30\r\n\r\n100,\r\n200,50"})
+            strings = {
+                "time_ms,rtt_ms\n0,30\n100,\n200,50\n",
+                "\uFEFFTime_MS, RTT_ms\r\n0, 30\r\n\r\n100,\r\n200,50",
+                "\uFEFF\"time_ms\";\"rtt_ms\"\r\n\"0\";\"30,0\"\r\n100;\r\n200;5E+01\r\n;\r\n",
+                "Drive 1\rrtt_ms\tnote\ttime_ms\r30\t\"a, b\"\t0\r\t\t100\r50\t\t200\r"
+            })
     void traceLoopsAndChargesForALoss(String content) throws IOException {
         RttTrace trace = RttTrace.readFile(Files.writeString(directory.resolve("trace.csv"), content));
         assertThat(LongStream.of(0, 99, 100, 299, 300, -1).map(millis -> trace.getRttMicros(millis * 1000) / 1000))
@@ -71,7 +78,16 @@ class WorkloadFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "0,30\n1,30", "time_ms,rtt_ms\n0,x", "time_ms,rtt_ms\n0,", "time_ms,rtt_ms\n5,1\n4,1"})
+    @ValueSource(
+            strings = {
+                "",
+                "0,30\n1,30",
+                "time_ms;rtt_ms\n0;1,234",
+                "time_ms,rtt_ms\n0,30,5",
+                "time_ms,rtt_ms\n0,x",
+                "time_ms,rtt_ms\n0,",
+                "time_ms,rtt_ms\n5,1\n4,1"
+            })
     void invalidTraceIsRefusedWithItsPath(String content) throws IOException {
         Path file = Files.writeString(directory.resolve("trace.csv"), content);
         assertThatIllegalArgumentException()
