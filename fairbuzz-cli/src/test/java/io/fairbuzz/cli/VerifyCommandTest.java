@@ -1,12 +1,23 @@
 package io.fairbuzz.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.Judgement;
+import io.fairbuzz.protocol.host.QuestionBody;
+import io.fairbuzz.protocol.host.Ruling;
+import io.fairbuzz.protocol.host.RulingDigest;
+import io.fairbuzz.protocol.signing.Certificate;
+import io.fairbuzz.protocol.signing.SignedCertificate;
+import io.fairbuzz.server.auth.CertificateSigner;
+import io.fairbuzz.server.auth.KeyFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +35,17 @@ class VerifyCommandTest {
             {"rank":3,"player_id":"b","reaction_us":200,"choice":null,"correct":false,"flags":[]}
             """.lines().toList();
 
+    private static final Certificate CERTIFICATE = new Certificate(
+            "r",
+            1,
+            DIGEST,
+            QuestionBody.of("Capital?").withCorrectChoices(List.of("y")),
+            List.of(new Judgement(
+                    "r", 1, 1, "disqualification", "c", "second device", DIGEST, false, null, List.of(), false)),
+            false,
+            null);
+
+    private final CertificateSigner signer = new CertificateSigner(KeyFile.generate());
     private final StringWriter output = new StringWriter();
 
     @TempDir
@@ -33,7 +55,64 @@ class VerifyCommandTest {
     void acceptsAWholeOrPagedRuling() throws IOException {
         assertThat(runVerify(createPage(0, 3), "--digest", DIGEST)).isZero();
         assertThat(runVerify(createPage(0, 1) + "\r\n" + createPage(1, 3))).isZero();
-        assertThat(output.toString().lines()).hasSize(2).allMatch(line -> line.startsWith("OK room_id=r question=1"));
+        assertThat(output.toString())
+                .containsSubsequence(
+                        "OK room_id=r question=1", "OK room_id=r question=1", "signature=unchecked", "Without --keys");
+    }
+
+    @Test
+    void acceptsACertificateAloneOrOnEitherSideOfItsRuling() throws IOException {
+        String certificate = encodeJson(signer.signCertificate(CERTIFICATE));
+        for (String content : List.of(certificate, certificate + createPage(0, 3), createPage(0, 3) + certificate)) {
+            assertThat(runVerify(content, "--keys", writeKeys(), "--print-certificates"))
+                    .isZero();
+        }
+        assertThat(output.toString())
+                .contains("judgement_count=1 voided=false current_winner=null", "winner=c signature=valid", "Capital?");
+    }
+
+    @Test
+    void rejectsAnEditedRulingWithARecomputedDigest() throws IOException {
+        String edited = createPage(0, 3).replace("\"reaction_us\":100", "\"reaction_us\":101");
+        String forgedDigest = RulingDigest.computeDigest(HostJson.decode(edited.getBytes(UTF_8), Ruling.class));
+        String forged = edited.replace(DIGEST, forgedDigest);
+        SignedCertificate foreign = new CertificateSigner(KeyFile.generate())
+                .signCertificate(new Certificate("r", 1, forgedDigest, null, List.of(), false, "c"));
+        for (String certificate : List.of(encodeJson(signer.signCertificate(CERTIFICATE)), "", encodeJson(foreign))) {
+            assertThat(runVerify(forged + certificate, "--keys", writeKeys())).isEqualTo(1);
+        }
+        assertThat(output.toString())
+                .containsSubsequence("the signed digest is " + DIGEST, "no valid certificate", "no trusted key");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Capital?      | Colour?
+            ["y"]         | ["x"]
+            second device | mistake
+            "winner":null | "winner":"c"
+            7160          | 7161
+            """)
+    void rejectsAnEditedCertificate(String original, String replacement) throws IOException {
+        String[] parts = signer.signCertificate(CERTIFICATE).certificate().split("\\.", -1);
+        String payload = new String(Base64.getUrlDecoder().decode(parts[1]), UTF_8).replace(original, replacement);
+        parts[1] = Base64.getUrlEncoder().withoutPadding().encodeToString(payload.getBytes(UTF_8));
+        assertThat(runVerify(encodeJson(new SignedCertificate(String.join(".", parts))), "--keys", writeKeys()))
+                .isEqualTo(1);
+        assertThat(output.toString()).contains("the signature is invalid");
+    }
+
+    @Test
+    void rejectsMalformedCertificatesAndKeys() throws IOException {
+        for (String text : List.of("", "a.b.c", "e30.e30.", "..")) {
+            assertThat(runVerify(encodeJson(new SignedCertificate(text)), "--keys", writeKeys()))
+                    .isEqualTo(1);
+        }
+        assertThat(runVerify(encodeJson(signer.signCertificate(CERTIFICATE)))).isEqualTo(2);
+        for (String keys : List.of("", "null", "{}", "{\"keys\":[{}]}")) {
+            Path file = Files.writeString(directory.resolve("jwks.json"), keys);
+            assertThat(runVerify(createPage(0, 3), "--keys", file.toString())).isEqualTo(2);
+        }
     }
 
     @Test
@@ -62,6 +141,15 @@ class VerifyCommandTest {
             throws IOException {
         assertThat(runVerify(createPage(0, 3).replace(original, replacement))).isEqualTo(expectedExitCode);
         assertThat(output.toString()).contains(expectedMessage);
+    }
+
+    private String writeKeys() throws IOException {
+        return Files.writeString(directory.resolve("jwks.json"), encodeJson(signer.getPublicKeys()))
+                .toString();
+    }
+
+    private static String encodeJson(Object value) {
+        return new String(HostJson.encode(value), UTF_8);
     }
 
     private static String createPage(int startIndex, int endIndex) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fairbuzz.protocol.signing.SignedCertificate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -24,8 +25,10 @@ public final class RulingReader {
         this.parser = parser;
     }
 
-    /** Passes on each of one or more concatenated pages. Throws {@link JsonProcessingException} for other content. */
-    public static void readPages(InputStream input, Consumer<Ruling> consumer) throws IOException {
+    /** Passes on each of one or more concatenated pages and certificates. Throws {@link JsonProcessingException} for other content. */
+    public static void readDocuments(
+            InputStream input, Consumer<Ruling> pageConsumer, Consumer<SignedCertificate> certificateConsumer)
+            throws IOException {
         try (JsonParser parser =
                 HostJson.MAPPER.createParser(input).enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)) {
             if (parser.nextToken() == null) {
@@ -33,7 +36,15 @@ public final class RulingReader {
             }
             RulingReader reader = new RulingReader(parser);
             do {
-                consumer.accept(reader.readPage(parser.readValueAsTree()));
+                JsonNode document = parser.readValueAsTree();
+                // Any other field beside a certificate would appear to be signed.
+                if (document.has("certificate") && document.size() == 1) {
+                    certificateConsumer.accept(
+                            new SignedCertificate(reader.requireField(document, "certificate", JsonNode::isTextual)
+                                    .textValue()));
+                } else {
+                    pageConsumer.accept(reader.readPage(document));
+                }
             } while (parser.nextToken() != null);
         }
     }

@@ -25,6 +25,8 @@ public final class ClientSecurity implements AutoCloseable {
             Thread.ofPlatform().name("key-reload").daemon().factory());
     private final ReloadingValue<KeyFile> keys;
     private final @Nullable ReloadingValue<SslContext> tlsContext;
+    private @Nullable CertificateSigner signer;
+    private @Nullable KeyFile signerKeys;
 
     private ClientSecurity(ReloadingValue<KeyFile> keys, @Nullable ReloadingValue<SslContext> tlsContext) {
         this.keys = keys;
@@ -88,6 +90,16 @@ public final class ClientSecurity implements AutoCloseable {
     /** Like {@link #verifyPlayerToken}, but also returns an expired token. */
     public @Nullable PlayerToken readPlayerToken(String token) {
         return PlayerTokens.readToken(token, Instant.now(), keys.get().tokenKeys());
+    }
+
+    /** Derives the keys on first use after each reload, so call it on a worker. */
+    public synchronized CertificateSigner getCertificateSigner() {
+        KeyFile currentKeys = keys.get();
+        if (signer == null || signerKeys != currentKeys) {
+            signer = new CertificateSigner(currentKeys);
+            signerKeys = currentKeys;
+        }
+        return signer;
     }
 
     public byte[] getStampKey() {

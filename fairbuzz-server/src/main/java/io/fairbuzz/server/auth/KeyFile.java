@@ -18,10 +18,16 @@ import org.jspecify.annotations.Nullable;
  * accepted, so old and new keys can overlap during a rotation.
  *
  * @param tokenKeys HS256 keys of player tokens, used as UTF-8 bytes; the first one signs
+ * @param signingKeys secrets of {@link CertificateSigner}; the first one signs; empty in a file of release 0.1.0
  * @param stampKey the MAC key of prompt stamps; read only when a node starts
  */
 public record KeyFile(
-        int version, List<String> apiKeys, List<String> readOnlyApiKeys, List<String> tokenKeys, String stampKey) {
+        int version,
+        List<String> apiKeys,
+        List<String> readOnlyApiKeys,
+        List<String> tokenKeys,
+        List<String> signingKeys,
+        String stampKey) {
     private static final int FORMAT_VERSION = 1;
     private static final Pattern KEY_PATTERN = Pattern.compile("[!-~]{32,512}");
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -33,12 +39,18 @@ public record KeyFile(
         apiKeys = validateKeys("api_keys", apiKeys, 1);
         readOnlyApiKeys = validateKeys("read_only_api_keys", readOnlyApiKeys, 0);
         tokenKeys = validateKeys("token_keys", tokenKeys, 1);
+        signingKeys = validateKeys("signing_keys", signingKeys, 0);
         validateKey("stamp_key", stampKey);
     }
 
     public static KeyFile generate() {
         return new KeyFile(
-                FORMAT_VERSION, List.of(generateKey()), List.of(generateKey()), List.of(generateKey()), generateKey());
+                FORMAT_VERSION,
+                List.of(generateKey()),
+                List.of(generateKey()),
+                List.of(generateKey()),
+                List.of(generateKey()),
+                generateKey());
     }
 
     /** Reads {@code file}. An error message never quotes the file's values. */

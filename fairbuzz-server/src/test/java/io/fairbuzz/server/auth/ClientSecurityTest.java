@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fairbuzz.protocol.signing.Certificate;
+import io.fairbuzz.protocol.signing.PublicSigningKey;
+import io.fairbuzz.protocol.signing.SignedCertificate;
+import io.fairbuzz.protocol.signing.SigningKeySet;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -119,15 +123,20 @@ class ClientSecurityTest {
     }
 
     @Test
-    void rotatesKeysWithOverlap() throws IOException {
+    void rotatesKeysWithOverlap() throws Exception {
         String oldToken = security.issuePlayerToken("r", "ana", Duration.ofHours(1));
         String oldApiKey = keys.apiKeys().getFirst();
+        Certificate content = new Certificate("r", 1, "00", null, List.of(), false, "ana");
+        SignedCertificate oldCertificate = security.getCertificateSigner().signCertificate(content);
         KeyFile newKeys = KeyFile.generate();
         new KeyFile(
                         1,
                         List.of(newKeys.apiKeys().getFirst(), oldApiKey),
                         List.of(),
                         List.of(newKeys.tokenKeys().getFirst(), keys.tokenKeys().getFirst()),
+                        List.of(
+                                newKeys.signingKeys().getFirst(),
+                                keys.signingKeys().getFirst()),
                         keys.stampKey())
                 .write(keysFile);
         security.reloadFiles();
@@ -136,9 +145,15 @@ class ClientSecurityTest {
         assertThat(List.of(oldApiKey, newKeys.apiKeys().getFirst()))
                 .map(security::getAccess)
                 .containsOnly(Access.WRITE);
+        SignedCertificate newCertificate = security.getCertificateSigner().signCertificate(content);
+        assertThat(oldCertificate.verify(security.getCertificateSigner().getPublicKeys()))
+                .isEqualTo(content);
 
         newKeys.write(keysFile);
         security.reloadFiles();
+        SigningKeySet newPublicKeys = security.getCertificateSigner().getPublicKeys();
+        assertThat(newCertificate.verify(newPublicKeys)).isEqualTo(content);
+        assertThatThrownBy(() -> oldCertificate.verify(newPublicKeys)).hasMessageContaining("no trusted key");
         assertThat(List.of(oldToken, newToken)).map(security::verifyPlayerToken).containsExactly(null, IDENTITY);
         assertThat(security.getAccess(oldApiKey)).isEqualTo(Access.PUBLIC);
     }
@@ -162,6 +177,18 @@ class ClientSecurityTest {
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining(keysFile.toString())
                 .hasMessageNotContaining("topsecret");
+    }
+
+    /** The expected values were computed with Node.js. They must never change. */
+    @Test
+    void derivesTheSigningKeyOfARelease010FileFromItsStampKey() throws IOException {
+        Files.writeString(keysFile, """
+                {"version":1,"api_keys":["%s"],"read_only_api_keys":[],"token_keys":["%s"],"stamp_key":"%s"}
+                """.formatted("a".repeat(32), "t".repeat(32), "s".repeat(32)));
+        security.reloadFiles();
+        assertThat(security.getCertificateSigner().getPublicKeys().keys())
+                .containsExactly(PublicSigningKey.of(
+                        "bD_kI7ib_ifWQW_an8HV6xlLZwzdD9YTkE_zo2Msets", "PbdHnFjt7614pkUHlLPL2-rC4dh4kQZiOBqmYUYCdVg"));
     }
 
     @Test

@@ -1,0 +1,22 @@
+package io.fairbuzz.protocol.signing;
+
+import io.fairbuzz.protocol.host.Judgement;
+import io.fairbuzz.protocol.host.QuestionBody;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a cluster signs about a ruled question. Of two certificates of one question, the newer has more judgements.
+ *
+ * @param digest the ruling's, which covers its whole ranking
+ * @param body null if release 0.1.0 ruled the question
+ * @param winner the winner after {@code judgements}
+ */
+public record Certificate(
+        String roomId,
+        int question,
+        String digest,
+        @Nullable QuestionBody body,
+        List<Judgement> judgements,
+        boolean voided,
+        @Nullable String winner) {}

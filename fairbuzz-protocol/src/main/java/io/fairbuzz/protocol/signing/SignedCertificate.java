@@ -1,0 +1,52 @@
+package io.fairbuzz.protocol.signing;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fairbuzz.protocol.host.HostJson;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.Signature;
+import java.security.SignatureException;
+import java.util.Base64;
+
+/** The response of {@code GET .../certificate}: a {@link Certificate} as a compact JWS (RFC 7515). */
+public record SignedCertificate(String certificate) {
+    public static final String ALGORITHM = "EdDSA";
+    public static final String TYPE = "fairbuzz-certificate";
+
+    /** Returns the content if a key of {@code trustedKeys} has signed it. Uses no network. */
+    public Certificate verify(SigningKeySet trustedKeys) throws SignatureException {
+        String[] parts = certificate.split("\\.", 4);
+        if (parts.length != 3) {
+            throw new SignatureException("the certificate is not a compact JWS");
+        }
+        Base64.Decoder base64 = Base64.getUrlDecoder();
+        try {
+            PublicSigningKey key = selectKey(HostJson.MAPPER.readTree(base64.decode(parts[0])), trustedKeys);
+            Signature signature = Signature.getInstance(PublicSigningKey.CURVE);
+            signature.initVerify(key.toPublicKey());
+            signature.update((parts[0] + "." + parts[1]).getBytes(US_ASCII));
+            if (!signature.verify(base64.decode(parts[2]))) {
+                throw new SignatureException("the signature is invalid for kid=" + key.kid());
+            }
+            return HostJson.MAPPER.readValue(base64.decode(parts[1]), Certificate.class);
+        } catch (SignatureException e) {
+            throw e;
+        } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
+            throw new SignatureException("cannot verify the certificate: " + e.getMessage(), e);
+        }
+    }
+
+    private static PublicSigningKey selectKey(JsonNode header, SigningKeySet trustedKeys) throws SignatureException {
+        if (!header.path("alg").asText().equals(ALGORITHM)
+                || !header.path("typ").asText().equals(TYPE)) {
+            throw new SignatureException("the header must have alg=" + ALGORITHM + " and typ=" + TYPE);
+        }
+        String keyId = header.path("kid").asText();
+        return trustedKeys.keys().stream()
+                .filter(key -> key.kid().equals(keyId))
+                .findFirst()
+                .orElseThrow(() -> new SignatureException("no trusted key has kid=" + keyId));
+    }
+}
