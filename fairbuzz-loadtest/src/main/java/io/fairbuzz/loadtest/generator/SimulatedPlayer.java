@@ -35,7 +35,9 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     static final long LAST_DUPLICATE_MICROS = 1_500_000;
     private static final long FIRST_DUPLICATE_MICROS = 50_000;
     private static final long OVER_REPORT_MICROS = 150_000;
-    private static final long MAX_INITIAL_JOIN_DELAY_MICROS = 50_000;
+
+    /** With this one-way delay, a handshake still counts as slow for {@link StandbyMode#SLOW_LINKS}. */
+    private static final long MAX_INITIAL_JOIN_DELAY_MICROS = 110_000;
 
     /** A proxy that holds new connections too. */
     private record TotalStall(Predicate<String> isBehindProxy, long endAt) {}
