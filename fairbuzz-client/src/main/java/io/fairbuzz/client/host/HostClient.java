@@ -29,6 +29,8 @@ import io.fairbuzz.protocol.host.RoomState;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.host.TokenRequest;
 import io.fairbuzz.protocol.host.TokenResponse;
+import io.fairbuzz.protocol.signing.SignedCertificate;
+import io.fairbuzz.protocol.signing.SigningKeySet;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -187,6 +189,19 @@ public final class HostClient implements AutoCloseable {
     /** Returns a ruled question's current winner, with its judgements applied. */
     public CompletableFuture<Outcome> getOutcome(String roomId, int question) {
         return readDocument(getQuestionPath(roomId, question) + "/outcome", Outcome.class);
+    }
+
+    /** Returns the signed ruling, body and judgements, or an empty value while the question is collecting answers. */
+    public CompletableFuture<Optional<SignedCertificate>> getCertificate(String roomId, int question) {
+        return sendRead(getQuestionPath(roomId, question) + "/certificate", 0)
+                .thenApply(response -> response.status() == 202
+                        ? Optional.empty()
+                        : Optional.of(response.decodeBody(SignedCertificate.class)));
+    }
+
+    /** Returns the keys for {@link SignedCertificate#verify}. Read them again after a rotation. */
+    public CompletableFuture<SigningKeySet> getSigningKeys() {
+        return readDocument(SigningKeySet.PATH, SigningKeySet.class);
     }
 
     public CompletableFuture<List<String>> listFeedPartitions() {
