@@ -49,6 +49,8 @@ public final class Findings {
     public long wrongWinnerCount;
     public long rulingCount;
     public long wallTimeLimitCount;
+    public long judgementCount;
+    public long deletionCount;
 
     /** Replicas that did not return a ruling, for example because the node was down. */
     public long unreadReplicaCount;
@@ -63,6 +65,8 @@ public final class Findings {
         other.violations.forEach((kind, count) -> violations.merge(kind, count, Long::sum));
         wrongWinnerCount += other.wrongWinnerCount;
         rulingCount += other.rulingCount;
+        judgementCount += other.judgementCount;
+        deletionCount += other.deletionCount;
         wallTimeLimitCount += other.wallTimeLimitCount;
         unreadReplicaCount += other.unreadReplicaCount;
         other.linkCounts.forEach((link, counts) -> counts.forEach((counter, count) -> addCount(link, counter, count)));

@@ -30,6 +30,9 @@ public final class HistoryChecker {
             findings.addCount(player.link, Findings.Counter.SEATS_REFUSED, Math.min(1, player.seatRefusalCount));
             findings.addCount(player.link, Findings.Counter.POSTPONED_HEDGES, player.postponedHedgeCount);
         }
+        if (room.judgements != null) {
+            new JudgementChecker(room, room.judgements, findings).checkHistory();
+        }
         room.questions.forEach(question -> checkQuestion(room, question, rulesByRound.apply(question.round), findings));
     }
 

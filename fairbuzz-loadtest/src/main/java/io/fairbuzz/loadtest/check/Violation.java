@@ -30,6 +30,10 @@ public enum Violation {
     INCONSISTENT_REPLY,
     /** A question did not open, or a welcome, a prompt or a ruling did not reach a player. */
     MISSING_DELIVERY,
+    /** An acknowledged judgement is missing or repeated in an outcome or the feed, or its winner is wrong. */
+    WRONG_JUDGEMENT,
+    /** A deleted room is still readable, or the feed does not report its deletion exactly once. */
+    INCOMPLETE_DELETION,
     /** A correct client got an error frame, lost its session, or was treated as not seated. */
     PROTOCOL_ERROR
 }

@@ -11,6 +11,7 @@ import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /** Records the frames of one player at the socket, before the injected downlink delay and after the uplink delay. */
 final class PlayerRecorder implements LinkObserver {
@@ -121,6 +122,11 @@ final class PlayerRecorder implements LinkObserver {
                 record.recordRuling(ruling, readAt, delayMicros);
                 // The session abandons a hedged join when it gets the ruling.
                 connectStartedAt = 0;
+            }
+            case ServerMessage.JudgedOutcome outcome -> {
+                RoundRecord record = player.getOrCreateRound(outcome.question());
+                record.outcomes = Stream.concat(record.outcomes.stream(), Stream.of(outcome))
+                        .toList();
             }
             case ServerMessage.FrameError error -> player.protocolErrors.add(error.toString());
             default -> {}

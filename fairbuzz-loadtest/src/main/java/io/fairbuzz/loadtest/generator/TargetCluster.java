@@ -53,6 +53,10 @@ public final class TargetCluster {
                 .join();
     }
 
+    int getNodeCount() {
+        return nodeIds.size();
+    }
+
     int getCreatorIndex(int roomIndex) {
         return roomIndex % nodeIds.size();
     }

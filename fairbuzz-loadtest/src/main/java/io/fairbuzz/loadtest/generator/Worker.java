@@ -7,16 +7,19 @@ import io.fairbuzz.loadtest.workload.Draws;
 import io.fairbuzz.loadtest.workload.PlayerPlan;
 import io.fairbuzz.loadtest.workload.Population;
 import io.fairbuzz.loadtest.workload.Workload;
+import io.fairbuzz.protocol.host.FeedEvent;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.PlayerGrant;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -54,6 +57,7 @@ final class Worker implements AutoCloseable {
     private final HostClient client;
     private final RulingReader rulingReader;
     private final List<RoomHost> rooms = new ArrayList<>();
+    private final Map<JudgementDriver, Thread> judgementThreads = new LinkedHashMap<>();
     private volatile List<SimulatedPlayer> largestRoomPlayers = List.of();
 
     /** {@code firstRulingListener} gets each round when a player of room 0 first reads its ruling. */
@@ -123,6 +127,7 @@ final class Worker implements AutoCloseable {
         }
         listHostedRooms().forEach(room -> room.scheduleQuestions(draws, bodies, startAt));
         loops.forEach(loop -> loop.scheduleRounds(startAt));
+        listHostedRooms().forEach(room -> startJudgementsIfDrawn(room.getHistory()));
         // Round 1 must find the host's connections open, as later rounds do.
         sleepUntil(startAt - 1_500_000);
         listHostedRooms().stream()
@@ -160,6 +165,7 @@ final class Worker implements AutoCloseable {
     List<RoomHistory> collectHistory() throws InterruptedException {
         // Leaves time for the last duplicates, and keeps the reads out of other workers' last round.
         TimeUnit.MICROSECONDS.sleep(SimulatedPlayer.LAST_DUPLICATE_MICROS);
+        finishJudgements();
         mapConcurrently(listHostedRooms(), room -> {
             rulingReader.readRulings(room);
             return room;
@@ -202,6 +208,25 @@ final class Worker implements AutoCloseable {
         hostTimers.shutdownNow();
         client.close();
         stopPlayers();
+    }
+
+    private void startJudgementsIfDrawn(RoomHistory room) {
+        SplittableRandom random = draws.createRandom(Draws.Purpose.JUDGEMENT, room.roomIndex, 0);
+        if (random.nextDouble() < workload.judgementShare()) {
+            JudgementDriver driver = new JudgementDriver(client, room, random);
+            judgementThreads.put(driver, Thread.startVirtualThread(driver::playRounds));
+        }
+    }
+
+    private void finishJudgements() throws InterruptedException {
+        for (Thread thread : judgementThreads.values()) {
+            thread.join();
+        }
+        Map<String, List<FeedEvent>> eventsByRoom =
+                judgementThreads.isEmpty() ? Map.of() : JudgementDriver.readFeeds(client);
+        for (JudgementDriver driver : judgementThreads.keySet()) {
+            driver.readResults(eventsByRoom, options.cluster().getNodeCount());
+        }
     }
 
     private void stopPlayers() {

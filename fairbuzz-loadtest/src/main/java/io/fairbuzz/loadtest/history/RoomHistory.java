@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The history of one room, or one worker's part of it. */
 public final class RoomHistory {
@@ -24,9 +25,13 @@ public final class RoomHistory {
 
     public List<PlayerRecord> players = new ArrayList<>();
 
+    /** Null unless this worker judged the room's questions. */
+    public @Nullable JudgementHistory judgements;
+
     /** Adds another worker's part of this room, and returns this history. */
     public RoomHistory addPart(RoomHistory part) {
         gateways.addAll(part.gateways);
+        judgements = judgements == null ? part.judgements : judgements;
         questions.addAll(part.questions);
         players.addAll(part.players);
         return this;

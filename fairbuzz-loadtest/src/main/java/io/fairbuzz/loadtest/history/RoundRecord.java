@@ -101,6 +101,9 @@ public final class RoundRecord {
     /** Two copies of the ruling differed. */
     public boolean rulingInconsistent;
 
+    /** The {@code outcome} frames. */
+    public List<ServerMessage.JudgedOutcome> outcomes = List.of();
+
     /** Returns a hash of the part of a ruling frame that is equal for all players. */
     public static long computeFingerprint(
             String digest, @Nullable String winner, int rankedCount, List<ServerMessage.TopEntry> top) {

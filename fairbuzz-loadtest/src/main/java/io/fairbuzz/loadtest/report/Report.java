@@ -130,6 +130,7 @@ public record Report(ObjectNode json) {
         for (Findings.Counter counter : Findings.Counter.values()) {
             json.put(formatName(counter), findings.sumCounts(counter));
         }
+        json.put("judgements", findings.judgementCount).put("deletions", findings.deletionCount);
         json.set("refusals", HostJson.MAPPER.valueToTree(findings.refusalCounts));
         for (Workload.LinkClass link : workload.links()) {
             ObjectNode linkJson = json.withArrayProperty("links").addObject().put("name", link.name());

@@ -17,6 +17,7 @@ public record Draws(Workload workload) {
         JITTER,
         LINK_EVENT,
         PROXY_FAULT,
+        JUDGEMENT,
         SESSION
     }
 

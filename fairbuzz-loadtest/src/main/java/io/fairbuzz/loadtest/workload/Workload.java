@@ -20,6 +20,7 @@ public record Workload(
         double clockDriftPpm,
         Behaviors behaviors,
         double churnPerRound,
+        double judgementShare,
         List<JoinEvent> joinEvents,
         List<LinkEvent> linkEvents,
         List<Fault> faults) {
@@ -44,6 +45,7 @@ public record Workload(
                 clockDriftPpm,
                 behaviors,
                 churnPerRound,
+                judgementShare,
                 joinEvents,
                 linkEvents,
                 newFaults);

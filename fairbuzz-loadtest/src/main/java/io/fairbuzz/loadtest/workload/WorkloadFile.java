@@ -57,6 +57,7 @@ public final class WorkloadFile {
                 "clock_drift_ppm",
                 "behaviors",
                 "churn_per_round",
+                "judgement_share",
                 "join_events",
                 "link_events",
                 "faults");
@@ -111,6 +112,7 @@ public final class WorkloadFile {
                 root.getOptionalNumber("clock_drift_ppm", 0, 500_000),
                 parseBehaviors(root.getObject("behaviors")),
                 root.getOptionalNumber("churn_per_round", 0, 1),
+                root.getOptionalNumber("judgement_share", 0, 1),
                 listEvents("join_events").stream().map(this::parseJoinEvent).toList(),
                 listEvents("link_events").stream()
                         .map(event -> parseLinkEvent(event, links))

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.loadtest.check.Findings.Counter;
 import io.fairbuzz.loadtest.history.Interruption;
+import io.fairbuzz.loadtest.history.JudgementHistory;
 import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord.RulingRead;
 import io.fairbuzz.loadtest.history.RoomFixture;
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.loadtest.workload.Workloads;
+import io.fairbuzz.protocol.host.Outcome;
+import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -93,6 +96,40 @@ class HistoryCheckerTest {
                     room.closeReason = "time_limit";
                     room.publishRuling("a", "b", "c");
                 }),
+                new Defect(
+                        Violation.WRONG_JUDGEMENT,
+                        "missing in the feed",
+                        room -> room.addJudgements().events.remove(1)),
+                new Defect(Violation.WRONG_JUDGEMENT, "stale outcome", room -> {
+                    JudgementHistory history = room.addJudgements();
+                    history.reads.add(new JudgementHistory.OutcomeRead(
+                            history.acknowledged.getFirst(),
+                            new Outcome(
+                                    "room",
+                                    1,
+                                    "digest",
+                                    "deadline",
+                                    3,
+                                    false,
+                                    "a",
+                                    List.of(),
+                                    false,
+                                    null,
+                                    List.of())));
+                }),
+                new Defect(Violation.WRONG_JUDGEMENT, "wrong winner in a frame", room -> {
+                    room.addJudgements();
+                    room.getRound("b").outcomes =
+                            List.of(new ServerMessage.JudgedOutcome(1, 1, false, "c", null, List.of("a")));
+                }),
+                new Defect(
+                        Violation.INCOMPLETE_DELETION,
+                        "a replica keeps the ruling",
+                        room -> room.addJudgements()
+                                .deletions
+                                .getFirst()
+                                .localStatuses()
+                                .add(200)),
                 new Defect(Violation.COUNTED_TWICE, "two entries", room -> room.publishRuling("a", "b", "b", "c")),
                 new Defect(Violation.IMPOSSIBLE_TIME_ACCEPTED, "448 ms within 427 ms", room -> {
                     room.setReaction("c", 448_000);
@@ -120,6 +157,7 @@ class HistoryCheckerTest {
 
     @Test
     void correctHistoryPasses() {
+        fixture.addJudgements();
         Findings findings = checkHistory("");
         assertThat(findings.hasFailure()).isFalse();
         assertThat(findings.getCount("fiber", Counter.ELIGIBLE_ANSWERS)).isEqualTo(3);

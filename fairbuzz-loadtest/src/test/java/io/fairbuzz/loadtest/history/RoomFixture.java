@@ -1,6 +1,8 @@
 package io.fairbuzz.loadtest.history;
 
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
+import io.fairbuzz.protocol.host.FeedEvent;
+import io.fairbuzz.protocol.host.Judgement;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.player.ServerMessage;
@@ -47,6 +49,25 @@ public final class RoomFixture {
     public void setReaction(String playerId, long reactionMicros) {
         getRound(playerId).reportedUs = reactionMicros;
         getRound(playerId).acceptedUs = reactionMicros;
+    }
+
+    /** Disqualifies player a, and deletes another room. */
+    public JudgementHistory addJudgements() {
+        Judgement judgement =
+                new Judgement("room", 1, 1, "disqualification", "a", "reason", "digest", false, "b", List.of(), false);
+        JudgementHistory history = new JudgementHistory();
+        history.acknowledged.add(judgement);
+        history.events.add(new FeedEvent(1, "ruling", "room", 1, "digest", null, false, "a", null, null, null, null));
+        history.events.add(
+                new FeedEvent(2, "judgement", "room", 1, "digest", null, false, "b", null, null, "a", judgement));
+        for (String type : List.of("erased", "room_closed", "room_deleted")) {
+            history.events.add(new FeedEvent(
+                    history.events.size() + 1, type, "deleted", null, null, null, null, null, null, null, null, null));
+        }
+        history.deletions.add(new JudgementHistory.Deletion(
+                "deleted", new ArrayList<>(List.of(410)), new ArrayList<>(List.of(410, 503))));
+        room.judgements = history;
+        return history;
     }
 
     /** Stores a ruling that ranks {@code playerIds} in the given order, and delivers it to every player. */
