@@ -6,6 +6,9 @@ import java.util.List;
 
 /** Encodes frames into one direct buffer that all connections of an event loop share, so that it stays in the cache. */
 final class FrameEncoder {
+    /** Receives the encrypted form of the frames. */
+    final ByteBuffer recordBuffer = ByteBuffer.allocateDirect(DirectSocket.RECORD_BUFFER_BYTES);
+
     private final JsonBuffer payload = new JsonBuffer();
     private ByteBuffer output = ByteBuffer.allocateDirect(4096);
 

@@ -4,12 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
-import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.NotYetConnectedException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +20,7 @@ final class FrameWriter {
     private final Channel channel;
     private final FrameEncoder encoder;
 
-    /** The socket of a plaintext epoll connection. It is written directly while the pipeline holds no unsent byte. */
-    private final @Nullable Socket socket;
+    private final @Nullable DirectSocket socket;
 
     /** Bounded by the deadline of a deferred write and the connection's input rate limit. */
     private final List<OutboundFrame> queuedFrames = new ArrayList<>(2);
@@ -38,9 +33,8 @@ final class FrameWriter {
         this.channel = handshakeWrite.channel();
         this.encoder = encoder;
         this.pipelineWrite = handshakeWrite;
-        this.socket = channel.pipeline().get(SslHandler.class) == null && channel instanceof UnixChannel unixChannel
-                ? (Socket) unixChannel.fd()
-                : null;
+        this.socket =
+                channel instanceof UnixChannel unixChannel ? new DirectSocket(unixChannel, encoder.recordBuffer) : null;
     }
 
     void enqueueFrame(OutboundFrame frame) {
@@ -58,26 +52,17 @@ final class FrameWriter {
         if (endsWithClose) {
             ClosingHandler.writeAndClose(channel, copyRemaining(bytes));
             owner.onCloseWritten();
-        } else if (!tryDirectWrite(bytes)) {
+            return;
+        }
+        if (socket != null && (pipelineWrite == null || pipelineWrite.isSuccess())) {
+            pipelineWrite = null;
+            socket.writePrefix(bytes);
+        }
+        if (bytes.hasRemaining()) {
             pipelineWrite =
                     channel.writeAndFlush(copyRemaining(bytes)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
             owner.closeIfSlowConsumer();
         }
-    }
-
-    /** Returns whether all of {@code bytes} was written, and otherwise leaves the rest in it. */
-    private boolean tryDirectWrite(ByteBuffer bytes) {
-        // The descriptor of a closed socket may already belong to another connection.
-        if (socket == null || !socket.isOpen() || (pipelineWrite != null && !pipelineWrite.isSuccess())) {
-            return false;
-        }
-        pipelineWrite = null;
-        try {
-            bytes.position(socket.send(bytes, 0, bytes.limit()));
-        } catch (IOException | NotYetConnectedException _) {
-            channel.close();
-        }
-        return !bytes.hasRemaining();
     }
 
     private ByteBuf copyRemaining(ByteBuffer bytes) {
