@@ -3,19 +3,18 @@ package io.fairbuzz.server.api;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.cluster.Member;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the WebSocket endpoints of a room's players. Thread-safe; each call is O(replica count). */
 public final class EndpointSelector {
     /** A room up to this size stays on its primary's node, where its traffic needs no network hop. */
-    static final int COLOCATED_PLAYER_COUNT = 128;
+    static final int COLOCATED_PLAYER_COUNT = 512;
     /** Further players spread in chunks: large enough to batch, small enough to balance the nodes. */
-    static final int CHUNK_PLAYER_COUNT = 64;
+    static final int CHUNK_PLAYER_COUNT = 256;
 
     private static final int MIN_ENDPOINT_COUNT = 3;
 
@@ -27,7 +26,7 @@ public final class EndpointSelector {
 
     /** Returns the endpoints for the {@code welcome} of a player who is connected to {@code connectedNodeId}. */
     public List<String> selectEndpoints(String roomId, String connectedNodeId) {
-        return addFallbacks(List.of(connectedNodeId), getReplicas(roomId), roomId.hashCode());
+        return addFallbacks(cluster.findMember(connectedNodeId), getReplicas(roomId), roomId.hashCode());
     }
 
     /** Returns the endpoints of the room's {@code playerOrdinal}-th token, counted from 0. */
@@ -35,16 +34,11 @@ public final class EndpointSelector {
         List<String> replicas = getReplicas(roomId);
         List<Member> members = cluster.getAvailableMembers();
         if (playerOrdinal < COLOCATED_PLAYER_COUNT || members.size() < 2) {
-            return addFallbacks(replicas.stream().limit(1).toList(), replicas, roomId.hashCode());
+            Member leader = replicas.isEmpty() ? null : cluster.findMember(replicas.getFirst());
+            return addFallbacks(leader, replicas, roomId.hashCode());
         }
         long chunkIndex = roomId.hashCode() + (playerOrdinal - COLOCATED_PLAYER_COUNT) / CHUNK_PLAYER_COUNT;
-        // Each pass over the members uses another distance, so that a failed gateway's chunks go to all the other
-        // nodes.
-        int fallbackDistance = 1 + Math.floorMod(Math.floorDiv(chunkIndex, members.size()), members.size() - 1);
-        List<String> preferredNodeIds = List.of(
-                getCyclic(members, chunkIndex).nodeId(),
-                getCyclic(members, chunkIndex + fallbackDistance).nodeId());
-        return addFallbacks(preferredNodeIds, replicas, chunkIndex);
+        return addFallbacks(getCyclic(members, chunkIndex), replicas, chunkIndex);
     }
 
     private List<String> getReplicas(String roomId) {
@@ -52,23 +46,39 @@ public final class EndpointSelector {
     }
 
     /**
-     * Appends every replica, other members up to the minimum count, and the cluster's fallback endpoints. Unavailable
-     * nodes appear only to reach that count, and then last.
+     * Appends a member on another machine, every replica, other members up to the minimum count, and the cluster's
+     * fallback endpoints. Unavailable nodes appear only to reach that count, and then last.
      */
-    private List<String> addFallbacks(List<String> preferredNodeIds, List<String> replicas, long rotation) {
-        List<String> otherReplicas = new ArrayList<>(replicas);
-        otherReplicas.removeAll(preferredNodeIds);
-        Collections.rotate(otherReplicas, (int) rotation);
+    private List<String> addFallbacks(@Nullable Member gateway, List<String> replicas, long rotation) {
         Candidates candidates = new Candidates();
-        preferredNodeIds.forEach(nodeId -> candidates.addMember(cluster.findMember(nodeId)));
-        otherReplicas.forEach(nodeId -> candidates.addMember(cluster.findMember(nodeId)));
+        candidates.addMember(gateway);
+        if (gateway != null && gateway.isAvailable()) {
+            candidates.addMember(
+                    selectFirstFallback(gateway, rotation + gateway.nodeId().hashCode()));
+        }
+        for (int index = 0; index < replicas.size(); index++) {
+            candidates.addMember(cluster.findMember(getCyclic(replicas, rotation + index)));
+        }
         candidates.addUpToMinimum(cluster.getAvailableMembers(), rotation);
         candidates.addUpToMinimum(cluster.getMembers(), rotation);
         return candidates.getUrls(cluster.getFallbackEndpoints());
     }
 
-    private static Member getCyclic(List<Member> members, long index) {
-        return members.get(Math.floorMod(index, members.size()));
+    /** Draws from all members, so that a failed gateway's players do not all join the two other replicas. */
+    private @Nullable Member selectFirstFallback(Member gateway, long seed) {
+        List<Member> members = cluster.getAvailableMembers();
+        int firstIndex = new SplittableRandom(seed).nextInt();
+        for (long offset = 0; offset < members.size(); offset++) {
+            Member member = getCyclic(members, firstIndex + offset);
+            if (!member.machine().equals(gateway.machine())) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    private static <T> T getCyclic(List<T> values, long index) {
+        return values.get(Math.floorMod(index, values.size()));
     }
 
     private static final class Candidates {

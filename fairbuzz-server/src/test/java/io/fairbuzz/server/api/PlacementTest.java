@@ -40,10 +40,12 @@ class PlacementTest {
 
     @Test
     void sendsASmallRoomToItsLeaderWithVaryingFallbacks() {
-        assertThat(Stream.generate(() -> selector.selectEndpoints(RoomIds.createRoomId(1, random), 61))
-                        .limit(50)
-                        .distinct())
-                .containsExactlyInAnyOrder(createUrls(1, 2, 3), createUrls(1, 3, 2));
+        List<List<String>> endpoints = Stream.generate(
+                        () -> selector.selectEndpoints(RoomIds.createRoomId(1, random), 61))
+                .limit(200)
+                .toList();
+        assertThat(endpoints).allMatch(urls -> urls.getFirst().contains("n1") && urls.containsAll(createUrls(1, 2, 3)));
+        assertThat(endpoints.stream().map(urls -> urls.get(1)).distinct()).hasSize(7);
     }
 
     @Test
@@ -67,13 +69,13 @@ class PlacementTest {
 
     @Test
     void spreadsALargeRoomAndItsFallbacksOverAllNodes() {
-        List<List<String>> endpoints = LongStream.range(0, 10_000)
+        List<List<String>> endpoints = LongStream.range(0, 100_000)
                 .mapToObj(ordinal -> selector.selectEndpoints(ApiServer.ROOM_ID, ordinal))
                 .toList();
         assertThat(endpoints).allMatch(urls -> urls.containsAll(createUrls(1, 2, 3)));
         assertThat(countValues(endpoints.stream().map(List::getFirst)).values())
                 .hasSize(8)
-                .allSatisfy(count -> assertThat(count).isBetween(1_200L, 1_410L));
+                .allSatisfy(count -> assertThat(count).isBetween(12_200L, 13_100L));
         assertThat(endpoints.stream()
                         .filter(urls -> urls.getFirst().contains("n5"))
                         .map(urls -> urls.get(1))
