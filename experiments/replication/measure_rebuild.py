@@ -52,7 +52,8 @@ def run_cluster(directory: Path) -> Iterator[dict[str, Any]]:
 def fill_template(template: Path) -> None:
     target = Path(__file__).absolute().parents[2] / "fairbuzz-cli/target"
     class_path = f"{target}/classes:{target}/test-classes:{target}/lib/*:{DIRECTORY}"
-    subprocess.run(["javac", "-cp", class_path, "-d", DIRECTORY, Path(__file__).with_name("FillStore.java")], check=True)
+    source_file = Path(__file__).with_name("FillStore.java")
+    subprocess.run(["javac", "-cp", class_path, "-d", DIRECTORY, source_file], check=True)
     with run_cluster(template):
         command = ["java", "-Danswers=25000000", "-cp", class_path, "io.fairbuzz.cli.storage.FillStore"]
         subprocess.run([*command, template / "cluster.json"], check=True)
@@ -89,7 +90,8 @@ def main() -> None:
         os.kill(manifest["nodes"].pop(2)["pid"], signal.SIGKILL)
         copied = play_rounds(manifest, directory)
     report = json.loads((directory / "report.json").read_text())
-    print(f"passed={report['passed']} copied_mib={sum(copied):.0f} generator_lag_p99_ms={report['generator_lag_ms']['p99']}")
+    generator_lag_ms = report["generator_lag_ms"]["p99"]
+    print(f"passed={report['passed']} copied_mib={sum(copied):.0f} generator_lag_p99_ms={generator_lag_ms}")
     for copying in (False, True):
         rounds = [(entry, size) for entry, size in zip(report["rounds"], copied) if (size > 8) == copying]
         if lags := [round(entry["service_lag_ms"]["p99"]) for entry, _ in rounds]:

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Usage: measure_restart.py CLUSTER_DIRECTORY TRIAL_COUNT LAUNCHER...
 
-Starts all nodes of a stopped `fairbuzz cluster start` directory, each on two of this process's CPUs, and kills them once
-every client port is open. Each LAUNCHER is a command that runs a bin/fairbuzz; they alternate. See journal/start-up.md.
+Starts all nodes of a stopped `fairbuzz cluster start` directory, each on two of this process's CPUs, and kills them
+once every client port is open. Each LAUNCHER is a command that runs a bin/fairbuzz; they alternate.
+See journal/start-up.md.
 """
 
 import os

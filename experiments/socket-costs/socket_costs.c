@@ -18,7 +18,8 @@ static struct epoll_event events[SOCKET_COUNT];
 static struct io_uring ring;
 
 static long require_success(long result, const char *operation) {
-    if (result < 0) err(1, "%s", operation);
+    if (result < 0)
+        err(1, "%s", operation);
     return result;
 }
 
