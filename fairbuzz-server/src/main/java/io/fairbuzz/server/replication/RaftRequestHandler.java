@@ -13,7 +13,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.FileService;
-import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.Message;
 import io.fairbuzz.core.recovery.RecoveryRule.Stage;
@@ -122,10 +121,10 @@ final class RaftRequestHandler {
 
     /** The receiver would take this node's corrupt file or I/O error for a failure of its own disk, and stop. */
     private Message readSnapshotChunk(GetFileRequest request, RpcRequestClosure closure) {
-        boolean startsCopy = request.getFilename().equals(Snapshot.JRAFT_SNAPSHOT_META_FILE);
-        try (SnapshotReader snapshot = startsCopy ? node.openLatestSnapshot() : null) {
-            if (snapshot != null) {
-                SnapshotFiles.verifyAllFiles(snapshot);
+        String fileName = request.getFilename();
+        try (SnapshotReader snapshot = request.getOffset() == 0 ? node.openLatestSnapshot() : null) {
+            if (snapshot != null && snapshot.listFiles().contains(fileName)) {
+                SnapshotFiles.verifyFile(snapshot, fileName);
             }
         } catch (IOException e) {
             context.onFatalError().accept("groupId=" + node.getGroupId() + " cannot send its snapshot", e);

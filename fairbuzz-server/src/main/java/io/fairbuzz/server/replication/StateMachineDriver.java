@@ -159,7 +159,9 @@ final class StateMachineDriver extends StateMachineAdapter {
                 runOrHalt("save a snapshot", () -> {
                     saved.join();
                     savedDigest.writeFile(Path.of(writer.getPath()));
-                    SnapshotFiles.addAllFiles(writer);
+                    try (SnapshotReader previous = node.openLatestSnapshot()) {
+                        SnapshotFiles.addAllFiles(writer, previous);
+                    }
                 });
                 status = Status.OK();
             }
@@ -171,7 +173,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     @Override
     public boolean onSnapshotLoad(SnapshotReader reader) {
         try {
-            SnapshotFiles.verifyAllFiles(reader);
+            SnapshotFiles.verifySizesAndSmallFiles(reader);
             stateMachine.loadSnapshot(Path.of(reader.getPath()));
             digest.loadSnapshot(Path.of(reader.getPath()));
             divergenceDetector.scheduleComparison();

@@ -167,13 +167,14 @@ class ReplicatedLogTest {
         group.fatalErrors.clear();
     }
 
-    @Test
-    void corruptSnapshotStopsItsSenderAndNotItsReceiver() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2 << 20})
+    void corruptSnapshotStopsItsSenderAndNotItsReceiver(int paddingBytes) throws IOException {
         group = new TestGroup(directory, ReplicationOptions.createDefault());
         group.startNodes(List.of("a"));
         ReplicatedLog log = group.waitForLeader().log();
         // The second snapshot truncates the log, so that an added member needs a copy.
-        for (String entry : List.of("first", "second")) {
+        for (String entry : List.of("first", "second" + "x".repeat(paddingBytes))) {
             group.commitEntry(entry);
             TestGroup.retryUntilSuccess("a snapshot is saved", log::takeSnapshot);
         }
