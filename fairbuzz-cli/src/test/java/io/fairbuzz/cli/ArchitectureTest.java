@@ -1,16 +1,25 @@
 package io.fairbuzz.cli;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The module table of docs/architecture.md. */
 class ArchitectureTest {
@@ -72,6 +81,45 @@ class ArchitectureTest {
                 .orShould()
                 .callMethod(Math.class, "random")
                 .check(CLASSES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "timing, codec model",
+        "presence, model timing",
+        "round, log model timing",
+        "gateway, codec model link timing",
+        "primary, archive codec host log model presence round link timing"
+    })
+    void corePackageUsesOnlyItsListedDependencies(String name, String dependencies) {
+        String[] allowed = Stream.of((name + " " + dependencies).split(" "))
+                .map(other -> "io.fairbuzz.core." + other)
+                .toArray(String[]::new);
+        noClasses()
+                .that()
+                .resideInAPackage("io.fairbuzz.core." + name)
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("io.fairbuzz..").and(not(resideInAnyPackage(allowed))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void coreHasNoClassCycles() {
+        SliceAssignment topLevelClasses = new SliceAssignment() {
+            @Override
+            public SliceIdentifier getIdentifierOf(JavaClass type) {
+                return type.getPackageName().startsWith("io.fairbuzz.core")
+                                && !type.getPackageName().endsWith("recovery")
+                        ? SliceIdentifier.of(type.getName().replaceFirst("\\$.*", ""))
+                        : SliceIdentifier.ignore();
+            }
+
+            @Override
+            public String getDescription() {
+                return "the core's top-level classes";
+            }
+        };
+        slices().assignedFrom(topLevelClasses).should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

@@ -2,11 +2,11 @@ package io.fairbuzz.simulation;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.gateway.Gateway;
-import io.fairbuzz.core.gateway.IsolationDetector;
 import io.fairbuzz.core.gateway.ShardNetwork;
 import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.link.GatewayPacket;
 import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.timing.SilenceMonitor;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,11 +28,12 @@ final class GatewayLoop implements ShardNetwork {
     private long drainedAt;
     private long busyUntil;
 
-    GatewayLoop(NodeProcess process, IsolationDetector isolation) {
+    GatewayLoop(NodeProcess process, SilenceMonitor silenceMonitor) {
         this.process = process;
         thread = process.startThread("g" + process.loops.size(), this::runIteration);
         gatewayId = process.simulator.random.nextLong();
-        gateway = new Gateway(gatewayId, thread::readClock, new StampSigner(List.of(new byte[32])), this, isolation);
+        gateway =
+                new Gateway(gatewayId, thread::readClock, new StampSigner(List.of(new byte[32])), this, silenceMonitor);
         pollStartedAt = thread.readClock();
         drainedAt = pollStartedAt;
     }
@@ -84,6 +85,7 @@ final class GatewayLoop implements ShardNetwork {
         while (!packets.isEmpty()) {
             packets.remove().run();
         }
+        while (gateway.sendQueuedPrompts()) {}
         long intervalMicros = gateway.tick(drainedAt, process.simulator.getTime() < busyUntil);
         pollStartedAt = thread.readClock();
         return intervalMicros;

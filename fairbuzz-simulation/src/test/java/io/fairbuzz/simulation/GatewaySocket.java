@@ -63,7 +63,8 @@ final class GatewaySocket implements PlayerConnection {
     }
 
     @Override
-    public void sendPing(int id, int nextMillis) {
+    public void sendPing(int id, int nextMillis, boolean withControlPing) {
+
         writeFrame(new ServerMessage.Ping(id, nextMillis));
     }
 

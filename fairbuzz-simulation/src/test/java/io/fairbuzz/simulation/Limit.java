@@ -1,6 +1,5 @@
 package io.fairbuzz.simulation;
 
-import io.fairbuzz.core.link.LinkTimeouts;
 import io.fairbuzz.core.model.RoomSettings;
 import java.util.List;
 
@@ -60,11 +59,9 @@ enum Limit {
             for (Fault second : faults) {
                 if (first.startedAt() < second.startedAt()
                         && second.startedAt() < first.endedAt() + RELINK_MICROS
-                        && Math.min(first.getDurationMicros(), second.getDurationMicros()) > LinkTimeouts.STALL_MICROS
+                        && Math.min(first.getDurationMicros(), second.getDurationMicros()) > 500_000
                         && Math.max(first.endedAt(), second.endedAt())
-                                > Math.max(
-                                        answer.question.requestedAt,
-                                        first.startedAt() + LinkTimeouts.MAX_FRAME_GAP_MICROS)
+                                > Math.max(answer.question.requestedAt, first.startedAt() + 2_500_000)
                         && answer.player.sockets.stream()
                                 .filter(socket ->
                                         socket.welcomedAt < second.startedAt() && socket.closedAt > second.startedAt())

@@ -1,7 +1,7 @@
 package io.fairbuzz.simulation;
 
 import io.fairbuzz.client.player.Connection;
-import io.fairbuzz.core.gateway.IsolationDetector;
+import io.fairbuzz.core.timing.SilenceMonitor;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,9 +28,9 @@ final class NodeProcess {
         this.cluster = node.cluster;
         this.simulator = cluster.simulator;
         this.clock = new DriftingClock(simulator);
-        IsolationDetector isolation = new IsolationDetector();
+        SilenceMonitor silenceMonitor = new SilenceMonitor();
         for (int remaining = simulator.random.nextInt(1, 3); remaining > 0; remaining--) {
-            loops.add(new GatewayLoop(this, isolation));
+            loops.add(new GatewayLoop(this, silenceMonitor));
         }
         node.disks.forEach((shard, disk) -> replicas.put(shard, new ShardDriver(this, shard, disk)));
     }

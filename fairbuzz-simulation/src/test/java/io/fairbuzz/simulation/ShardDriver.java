@@ -26,12 +26,14 @@ final class ShardDriver implements ReplicaEnvironment {
     final RaftReplica raft;
 
     private final SimulatedThread thread;
+    private final long clockId;
     private HeapStore store;
     private ShardReplica replica;
 
     ShardDriver(NodeProcess process, int shard, RaftDisk disk) {
         this.process = process;
         this.shard = shard;
+        clockId = process.simulator.random.nextLong();
         thread = process.startThread("s" + shard, () -> replica.flush());
         restoreState(disk.getSnapshot());
         raft = new RaftReplica(this, disk);
@@ -124,6 +126,24 @@ final class ShardDriver implements ReplicaEnvironment {
                         () -> loop.receivePacket(process.node.id, shard, bytes));
             }
         }
+    }
+
+    @Override
+    public void sendToReplica(String nodeId, GatewayPacket packet) {
+        Node target = process.cluster.getNode(nodeId);
+        ShardDriver receiver = target.process.replicas.get(shard);
+        byte[] bytes = packet.encode();
+        process.sendMessage(
+                thread,
+                target,
+                PeerLink.Traffic.GATEWAY,
+                () -> receiver.thread.execute(() -> receiver.replica.receivePacket(
+                        process.node.id, 0, GatewayPacket.read(new BinaryReader(bytes)))));
+    }
+
+    @Override
+    public long getClockId() {
+        return clockId;
     }
 
     @Override

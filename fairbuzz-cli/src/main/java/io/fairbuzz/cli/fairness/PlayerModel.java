@@ -2,7 +2,6 @@ package io.fairbuzz.cli.fairness;
 
 import static io.fairbuzz.cli.fairness.Policy.MAX_LINK_DELAY_MICROS;
 
-import io.fairbuzz.core.timing.JitterDetector;
 import io.fairbuzz.loadtest.link.PlayerLink;
 import io.fairbuzz.loadtest.workload.Draws;
 import io.fairbuzz.loadtest.workload.QuestionRules;
@@ -41,7 +40,7 @@ final class PlayerModel {
     private final long playerKey;
     private final PlayerLink link;
     private final DelayPredictor predictor;
-    private final JitterDetector jitter = new JitterDetector();
+
     private final long probePhaseMicros;
     private long probePostponedUntil = -NEVER;
     private Response response = new Response(-NEVER);
@@ -107,7 +106,7 @@ final class PlayerModel {
         long allowanceMicros = policy.rule() == Policy.Rule.CAP_IF_RESPONSIVE && !silent
                 ? MAX_LINK_DELAY_MICROS
                 : response.allowanceMicros;
-        long awayAt = unansweredSince + jitter.getAwayTimeoutMicros(MAX_LINK_DELAY_MICROS);
+        long awayAt = unansweredSince + MAX_LINK_DELAY_MICROS;
         return Math.min(response.promptSentAt + windowMicros + allowanceMicros, awayAt);
     }
 
@@ -159,10 +158,7 @@ final class PlayerModel {
         sendDownlink(() -> sendUplink(() -> {
             if (timed) {
                 timedProbePending = false;
-                if (policy.rule() != Policy.Rule.PREDICTION_ONLY) {
-                    long rttMicros = events.getTimeMicros() - sentAt;
-                    jitter.addSample(rttMicros, rttMicros);
-                }
+
                 addSample(sentAt);
             }
         }));
@@ -192,8 +188,7 @@ final class PlayerModel {
     private void raiseAllowance() {
         boolean hasFloor = policy.rule() != Policy.Rule.NO_FLOOR_IF_FAST || maxRttMicros >= FAST_LINK_MICROS;
         long floorMicros = Math.max(response.allowanceMicros, hasFloor ? policy.minAllowanceMicros() : 0);
-        response.allowanceMicros = jitter.isUnstable()
-                ? MAX_LINK_DELAY_MICROS
-                : Math.clamp(predictor.predictDelayMicros(events.getTimeMicros()), floorMicros, MAX_LINK_DELAY_MICROS);
+        response.allowanceMicros =
+                Math.clamp(predictor.predictDelayMicros(events.getTimeMicros()), floorMicros, MAX_LINK_DELAY_MICROS);
     }
 }

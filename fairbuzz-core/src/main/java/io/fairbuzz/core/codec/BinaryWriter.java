@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A growable buffer for the binary format of log entries, stored records and node messages. */
 public final class BinaryWriter {
+    /** A value that can append its binary form to a writer. */
+    public interface Writable {
+        void write(BinaryWriter writer);
+    }
+
     private byte[] bytes = new byte[64];
     private int size;
 
@@ -69,18 +74,18 @@ public final class BinaryWriter {
         return this;
     }
 
-    public BinaryWriter writeValue(Encodable value) {
+    public BinaryWriter writeValue(Writable value) {
         value.write(this);
         return this;
     }
 
-    public BinaryWriter writeOptional(@Nullable Encodable value) {
+    public BinaryWriter writeOptional(@Nullable Writable value) {
         return value == null ? writeBoolean(false) : writeBoolean(true).writeValue(value);
     }
 
-    public BinaryWriter writeList(Collection<? extends Encodable> values) {
+    public BinaryWriter writeList(Collection<? extends Writable> values) {
         writeNumber(values.size());
-        for (Encodable value : values) {
+        for (Writable value : values) {
             value.write(this);
         }
         return this;

@@ -1,117 +1,132 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.link.LinkTimeouts;
 import io.fairbuzz.core.model.Durations;
-import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.timing.ConnectionClock;
 import io.fairbuzz.core.timing.DelayEstimator;
-import io.fairbuzz.core.timing.JitterDetector;
+import io.fairbuzz.core.timing.GatewayClock;
+import io.fairbuzz.core.timing.Timeouts;
 
-/** The pings of one connection: its delay estimate and how long it has been silent. */
+/** The probes of one connection, which are its pings and prompts: which are unanswered, and what their round trips predict. */
 final class ConnectionProber {
-    private static final long NEVER = Long.MAX_VALUE;
-    private static final int NEXT_MILLIS = (int) Durations.toMillis(LinkTimeouts.MAX_FRAME_GAP_MICROS);
-
     final DelayEstimator estimator = new DelayEstimator();
+    final ControlPings controlPings = new ControlPings();
+    final ConnectionClock clock;
 
-    private final JitterDetector jitter = new JitterDetector();
+    private final PlayerConnection connection;
+    private final GatewayClock gatewayClock;
+    private final PingSchedule schedule;
     private int lastPingId;
-
+    private int answeredPingId;
     /** The oldest unanswered ping, or 0. Only that one is timed. */
     private int timedPingId;
 
     private long timedSentEarliest;
     private long timedSentLatest;
-    private long lastFrameAt;
+    /** The later of the last frame and the sending of the oldest unanswered ping. */
+    private long pingUnansweredSince = Timeouts.NEVER;
 
-    /** When the first ping after the last received frame was sent. */
-    private long unansweredSince = NEVER;
+    private long lastPingAt;
+    private long intervalMicros = Timeouts.MIN_PING_INTERVAL_MICROS;
+    private long nextPingAt = Timeouts.NEVER;
 
-    private boolean isolated;
-    private long creditedStallMicros;
-
-    ConnectionProber(long now) {
-        lastFrameAt = now;
+    ConnectionProber(
+            PlayerConnection connection, GatewayClock gatewayClock, ConnectionClock clock, PingSchedule schedule) {
+        this.connection = connection;
+        this.gatewayClock = gatewayClock;
+        this.clock = clock;
+        this.schedule = schedule;
     }
 
-    void sendPing(PlayerConnection connection, GatewayContext context) {
-        long sentEarliest = context.readClock();
-        connection.sendPing(++lastPingId, NEXT_MILLIS);
-        long sentLatest = context.readClock();
-        unansweredSince = Math.min(unansweredSince, sentLatest);
+    /** Returns the ping's ID. */
+    int sendPing(boolean responseAwaited) {
+        boolean withControlPing = controlPings.isDue(++lastPingId, responseAwaited);
+        intervalMicros = schedule.getIntervalMicros();
+        lastPingAt = gatewayClock.readClock();
+        connection.sendPing(
+                lastPingId,
+                (int) Durations.toMillis(intervalMicros + Timeouts.FRAME_GAP_MARGIN_MICROS),
+                withControlPing);
+        long sentLatest = gatewayClock.readClock();
+        if (withControlPing) {
+            controlPings.recordPing(lastPingId, lastPingAt, sentLatest);
+        }
         if (timedPingId == 0) {
             timedPingId = lastPingId;
-            timedSentEarliest = sentEarliest;
+            timedSentEarliest = lastPingAt;
             timedSentLatest = sentLatest;
+        }
+        nextPingAt = lastPingAt + intervalMicros;
+        schedule.recordPing(sentLatest);
+        clock.setPingInterval(intervalMicros);
+        awaitPong(sentLatest);
+        return lastPingId;
+    }
+
+    /** Sends the periodic ping if it is due. Returns the time of the next check. */
+    long checkPing(long now, boolean responseAwaited) {
+        if (now >= nextPingAt) {
+            if (now < nextPingAt + Timeouts.MAX_PING_DELAY_MICROS && !schedule.tryAcquireOptionalPing()) {
+                return Math.min(PingSchedule.roundUpToGroup(now + 1), nextPingAt + Timeouts.MAX_PING_DELAY_MICROS);
+            }
+            clock.startSample();
+            sendPing(responseAwaited);
+        }
+        return PingSchedule.roundUpToGroup(nextPingAt);
+    }
+
+    /** Lets a prompt stand in for a ping, which keeps pings out of the burst of answers, unless the last ping is old. */
+    void postponePing(long promptSentAt, int handle) {
+        if (promptSentAt - lastPingAt < 4 * intervalMicros) {
+            nextPingAt =
+                    Math.max(nextPingAt, PingSchedule.computeTimeAfterPrompt(promptSentAt, intervalMicros, handle));
         }
     }
 
+    void awaitDisplay(long since) {
+        clock.recordProbe(since, getExpectedRoundTripMicros(since) + Timeouts.DISPLAY_OVERDUE_MICROS);
+    }
+
     void recordPong(long id, long arrivedEarliest, long arrivedLatest) {
+        answeredPingId = Math.clamp(id, answeredPingId, lastPingId);
         if (timedPingId != 0 && id >= timedPingId) {
             if (id == timedPingId) {
-                long minMicros = arrivedEarliest - timedSentLatest;
-                long maxMicros = arrivedLatest - timedSentEarliest;
-                estimator.addSample(arrivedLatest, minMicros, maxMicros);
-                jitter.addSample(minMicros, maxMicros);
+                estimator.addSample(
+                        arrivedLatest, arrivedEarliest - timedSentLatest, arrivedLatest - timedSentEarliest);
             }
             timedPingId = 0;
         }
     }
 
-    long getAllowanceMicros(long now, RoomSettings settings) {
-        return jitter.isUnstable() ? settings.maxLinkDelayMicros() : estimator.getAllowanceMicros(now, settings);
+    /** The frame may have been in flight before an outage, so a ping that is still unanswered is awaited anew. */
+    void recordFrame(long arrivedEarliest, long arrivedLatest) {
+        clock.recordFrame(arrivedEarliest, arrivedLatest);
+        pingUnansweredSince = Timeouts.NEVER;
+        if (!isAnswered(lastPingId)) {
+            awaitPong(arrivedLatest);
+        }
     }
 
-    long getAwayTimeoutMicros(RoomSettings settings) {
-        return jitter.getAwayTimeoutMicros(settings.maxLinkDelayMicros());
+    int getLastPingId() {
+        return lastPingId;
     }
 
-    void recordFrame(long arrivedLatest) {
-        lastFrameAt = arrivedLatest;
-        unansweredSince = NEVER;
-        isolated = false;
-        creditedStallMicros = 0;
+    boolean isAnswered(int pingId) {
+        return answeredPingId >= pingId;
     }
 
-    /** Attributes the silence until the next frame to the service. */
-    void markIsolated() {
-        isolated = true;
+    /** Returns {@link Timeouts#NEVER} if every ping is answered. */
+    long getPingUnansweredSince() {
+        return pingUnansweredSince;
     }
 
-    void creditStall(long micros) {
-        creditedStallMicros += micros;
+    private void awaitPong(long since) {
+        pingUnansweredSince = Math.min(pingUnansweredSince, since);
+        long overdueAt =
+                PingSchedule.roundUpToGroup(since + getExpectedRoundTripMicros(since) + Timeouts.PONG_OVERDUE_MICROS);
+        clock.recordProbe(since, overdueAt - since);
     }
 
-    /** Returns for how long the whole node has been stalled since this connection's last frame. */
-    long getCreditedStallMicros() {
-        return creditedStallMicros;
-    }
-
-    boolean isIsolated() {
-        return isolated;
-    }
-
-    long getLastFrameAt() {
-        return lastFrameAt;
-    }
-
-    boolean isSilent() {
-        return unansweredSince != NEVER;
-    }
-
-    /** Returns for how long a ping has certainly been unanswered. */
-    long getSilenceMicros(long drainedAt) {
-        return unansweredSince == NEVER ? 0 : drainedAt - unansweredSince;
-    }
-
-    /** Returns whether a ping has been unanswered for a quarter longer than the last round trips took. */
-    boolean isPongOverdue(long drainedAt) {
-        // The peak excludes pauses, but remembers an old stall for a minute.
-        long expectedMicros = Math.min(estimator.getPeakMicros(drainedAt), estimator.getExplainedDelayMicros());
-        return getSilenceMicros(drainedAt) > expectedMicros * 5 / 4;
-    }
-
-    /** Returns whether no ping is unanswered and no frame has arrived after {@code since}. */
-    boolean isIdle(long since) {
-        return unansweredSince == NEVER && lastFrameAt <= since;
+    private long getExpectedRoundTripMicros(long now) {
+        return Math.min(estimator.getRecentRoundTripMicros(now), Timeouts.SLOW_LINK_MICROS);
     }
 }

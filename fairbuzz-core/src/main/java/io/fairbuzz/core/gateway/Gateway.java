@@ -1,12 +1,22 @@
 package io.fairbuzz.core.gateway;
 
 import io.fairbuzz.core.codec.Sha256;
+import io.fairbuzz.core.link.GatewayStatus;
 import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.link.SessionIdentity;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.RoomIds;
+import io.fairbuzz.core.timing.GatewayClock;
+import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.timing.SilenceMonitor;
+import io.fairbuzz.core.timing.Timeouts;
+import io.fairbuzz.core.timing.TimerQueue;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,115 +26,223 @@ import java.util.function.LongSupplier;
  * <p>One thread calls this class and its {@link PlayerSession}s, and calls {@link #flush} after each group of inputs.
  */
 public final class Gateway {
-    private static final long ACTIVE_TICK_MICROS = 5_000;
-    private static final long IDLE_TICK_MICROS = 250_000;
+    /** A busy thread need not tick more often. */
+    public static final long MIN_TICK_MICROS = 2_000;
 
-    private final GatewayContext context;
-    private final LivenessMonitor liveness;
+    /** A blocked poll cannot be told from a pause, so the tick interval is also the resolution of arrival times. */
+    private static final long QUESTION_TICK_MICROS = 5_000;
 
-    /** Links are never removed, because each remembers the highest term of its shard. */
-    private final Map<Integer, ShardLink> links = new LinkedHashMap<>();
+    private static final long IDLE_TICK_MICROS = 1_000_000;
+    private static final long STREAM_CHECK_INTERVAL_MICROS = 10_000;
+    /** Joins count as delayed for this long after the last report, which spans a heartbeat. */
+    private static final long JOIN_DELAY_REPORT_MICROS = Timeouts.getHeartbeatMicros(true);
+
+    private static final int BUSY_COMPARISON_PING_COUNT = 1;
+    private static final int MAX_COMPARISON_CANDIDATE_COUNT = 32;
+
+    private final long gatewayId;
+    private final StampSigner stamps;
+    private final ShardNetwork network;
+    private final SilenceMonitor silenceMonitor;
+    private final ServiceClock serviceClock;
+    private final GatewayClock clock;
+    private final PromptPacer pacer;
+    private final TimerQueue timers = new TimerQueue();
+    private final PingSchedule pingSchedule = new PingSchedule();
+    /** Streams are never removed, because each remembers the highest term of its shard. */
+    private final Map<Integer, ShardStream> streams = new LinkedHashMap<>();
+
+    private final Queue<StreamSender> unflushedSenders = new ArrayDeque<>();
+    /** The next candidate for a comparison ping is first. */
+    private final LinkedHashSet<PlayerSession> sessions = new LinkedHashSet<>();
 
     private int lastHandle;
+    private long nextStreamCheckAt = Long.MIN_VALUE;
+    private long delayingJoinsUntil = Long.MIN_VALUE;
+    private boolean hasActiveStream;
+    private boolean packetsQueued;
+    private boolean draining;
 
     /**
      * Creates a gateway without connections.
      *
      * @param gatewayId random, and new for each instance
-     * @param clock monotonic microseconds
-     * @param isolation shared by the gateways of one process
+     * @param clockSource monotonic microseconds
+     * @param silenceMonitor shared by the gateways of one process
      */
     public Gateway(
-            long gatewayId, LongSupplier clock, StampSigner stamps, ShardNetwork network, IsolationDetector isolation) {
-        context = new GatewayContext(gatewayId, clock, stamps, network, isolation, IDLE_TICK_MICROS);
-        liveness = new LivenessMonitor(context, isolation);
+            long gatewayId,
+            LongSupplier clockSource,
+            StampSigner stamps,
+            ShardNetwork network,
+            SilenceMonitor silenceMonitor) {
+        this.gatewayId = gatewayId;
+        this.stamps = stamps;
+        this.network = network;
+        this.silenceMonitor = silenceMonitor;
+        this.serviceClock = new ServiceClock(clockSource, IDLE_TICK_MICROS);
+        this.clock = new GatewayClock(serviceClock, silenceMonitor);
+        this.pacer = new PromptPacer(serviceClock);
     }
 
     /** Starts a join with a verified token. The caller passes the connection's later frames, and its end, to the result. */
     public PlayerSession joinPlayer(PlayerConnection connection, String roomId, String playerId, String sessionId) {
-        long now = context.readClock();
-        int shard = RoomIds.parseShard(roomId);
-        ShardLink link = links.computeIfAbsent(shard, _ -> new ShardLink(context, shard));
-        long sessionHash = ByteBuffer.wrap(Sha256.hashText(sessionId)).getLong();
-        PlayerSession session =
-                new PlayerSession(context, link.getRoom(roomId), connection, ++lastHandle, playerId, sessionHash, now);
-        link.addSession(session);
-        liveness.addSession(session);
-        if (shard < 0) {
-            session.disconnect(DisconnectReason.UNKNOWN_ROOM);
-        }
-        return session;
+        return addSession(
+                connection,
+                new SessionIdentity(
+                        roomId,
+                        playerId,
+                        ByteBuffer.wrap(Sha256.hashText(sessionId)).getLong(),
+                        false));
+    }
+
+    /** Like {@link #joinPlayer}, for a connection without a seat. Any number of them may share {@code spectatorId}. */
+    public PlayerSession joinSpectator(PlayerConnection connection, String roomId, String spectatorId) {
+        return addSession(connection, new SessionIdentity(roomId, spectatorId, 0, true));
     }
 
     public void receivePacket(String fromNodeId, int shard, ReplicaPacket packet) {
-        ShardLink link = links.get(shard);
-        if (link != null) {
-            context.readClock();
-            link.receivePacket(fromNodeId, packet);
+        ShardStream stream = streams.get(shard);
+        if (stream != null) {
+            serviceClock.readClock();
+            stream.receivePacket(fromNodeId, packet);
+            pacer.addStream(stream);
+            hasActiveStream |= stream.sessions.hasOpenQuestion();
         }
     }
 
-    /** Call before each tick while joins are refused or backlogged; disconnected players then get the reconnect grace. */
-    public void reportOverload() {
-        links.values().forEach(ShardLink::markOverload);
+    /** Sends one group of the prompts that packets have brought, and returns false if none can be sent now. Call it unless answers or rulings are backlogged. */
+    public boolean sendQueuedPrompts() {
+        return pacer.sendQueuedPrompts();
     }
 
-    /**
-     * Call before each tick while this thread lacks CPU time. Frames may then wait in the machine's own network queues,
-     * so the {@code elapsedMicros} since the last tick do not count against any awaited player.
-     */
-    public void creditSaturation(long elapsedMicros) {
-        long now = context.readClock();
-        context.openRooms.forEach(room -> room.creditTime(elapsedMicros, now));
+    /** Call before each tick while connections are refused or queued. That stops the clocks of disconnected players. */
+    public void reportDelayedJoins() {
+        delayingJoinsUntil = serviceClock.getServiceTime() + JOIN_DELAY_REPORT_MICROS;
+    }
+
+    /** Call before each tick while this thread lacks CPU time or drops packets, as it has for the last {@code durationMicros}. */
+    public void reportDisturbance(long durationMicros) {
+        long now = serviceClock.readClock();
+        serviceClock.getPathClock().recordDisturbance(now - durationMicros, now);
     }
 
     /** While packets wait to be passed in, a primary's silence proves nothing, so no player is redirected for it. */
     public void setPacketsQueued(boolean queued) {
-        context.hasQueuedPackets = queued;
+        packetsQueued = queued;
+    }
+
+    /** While {@code draining}, every join is refused. The primary does that, so that it goes on waiting for the player. */
+    public void setDraining(boolean draining) {
+        this.draining = draining;
     }
 
     /** Starts the search for new primaries at once. Without this hint it starts after a timeout. */
     public void onNodeDisconnected(String nodeId) {
-        links.values().forEach(link -> link.suspectNode(nodeId));
+        streams.values().forEach(stream -> stream.suspectNode(nodeId));
+        nextStreamCheckAt = Long.MIN_VALUE;
     }
 
     /**
-     * Runs the timers, flushes, and returns the microseconds until the next call is due. A join ends an idle interval:
-     * call again right after it.
+     * Runs the timers, flushes, and returns the microseconds until the next call is due. Any input can shorten that time:
+     * call again soon after it.
      *
      * @param drainedAt every frame that reached a socket before this clock reading has been passed in; nobody expires later than it
      * @param busy whether answers or rulings are waiting, so that pings should be postponed as far as their promise allows
      */
     public long tick(long drainedAt, boolean busy) {
-        long now = context.readClock();
-        context.isolation.recordFrame(context.lastFrameAt);
-        liveness.tick(now, drainedAt, busy);
-        if (!liveness.isIsolated()) {
-            for (GatewayRoom room : context.openRooms) {
-                room.checkDeadlines(drainedAt);
+        long now = serviceClock.readClock();
+        clock.recordDrain(drainedAt);
+        pingSchedule.startTick(sessions.size(), busy);
+        timers.runDueTimers(now, Integer.MAX_VALUE);
+        if (silenceMonitor.isComparing(drainedAt)
+                && now - pingSchedule.getLastPingAt() >= SilenceMonitor.COMPARISON_INTERVAL_MICROS) {
+            sendComparisonPings(busy ? BUSY_COMPARISON_PING_COUNT : silenceMonitor.getComparisonPingCount());
+        }
+        if (now >= nextStreamCheckAt) {
+            nextStreamCheckAt = now + STREAM_CHECK_INTERVAL_MICROS;
+            hasActiveStream = false;
+            for (ShardStream stream : streams.values()) {
+                hasActiveStream |= stream.checkTimeouts(packetsQueued);
             }
         }
-        for (ShardLink link : links.values()) {
-            link.tick();
-        }
         flush();
-        long intervalMicros = liveness.hasSessions() ? ACTIVE_TICK_MICROS : IDLE_TICK_MICROS;
-        context.serviceClock.setTickInterval(intervalMicros);
+        long intervalMicros =
+                Math.clamp(timers.getNextDueTime(), now + MIN_TICK_MICROS, now + getResolutionMicros(now)) - now;
+        serviceClock.setTickInterval(intervalMicros);
         return intervalMicros;
     }
 
     /** Sends the queued messages, as one batch for each primary. */
     public void flush() {
-        for (ShardLink link = context.unflushedLinks.poll(); link != null; link = context.unflushedLinks.poll()) {
-            link.flush();
+        while (!unflushedSenders.isEmpty()) {
+            unflushedSenders.remove().flush();
         }
     }
 
     public long getPauseCount() {
-        return context.serviceClock.getPauseCount();
+        return serviceClock.getPauseCount();
     }
 
     public long getPausedMicros() {
-        return context.serviceClock.getPausedMicros();
+        return serviceClock.getPausedMicros();
+    }
+
+    private PlayerSession addSession(PlayerConnection connection, SessionIdentity identity) {
+        clock.recordFrame(serviceClock.readClock());
+        int shard = RoomIds.parseShard(identity.roomId());
+        ShardStream stream = streams.computeIfAbsent(shard, this::createStream);
+        PlayerSession session = new PlayerSession(
+                ++lastHandle, identity, connection, stream.sender, clock, pingSchedule, timers, stamps, detached -> {
+                    stream.sessions.removeSession(detached);
+                    sessions.remove(detached);
+                    silenceMonitor.addConnections(-1);
+                });
+        sessions.add(session);
+        silenceMonitor.addConnections(1);
+        stream.addSession(session);
+        if (shard < 0) {
+            session.dropConnection(DisconnectReason.UNKNOWN_ROOM);
+        }
+        return session;
+    }
+
+    private ShardStream createStream(int shard) {
+        ShardSessions shardSessions =
+                new ShardSessions(serviceClock, (roomId, question) -> stamps.createStamp(gatewayId, roomId, question));
+        StreamSender sender = new StreamSender(
+                network, shard, serviceClock, () -> createStatus(shardSessions), unflushedSenders::add);
+        return new ShardStream(sender, shardSessions, new PrimaryLocator(network, shard), serviceClock);
+    }
+
+    private GatewayStatus createStatus(ShardSessions shardSessions) {
+        DisconnectReason overloadRefusal = pacer.isRefusingSeats() ? DisconnectReason.OVERLOADED : null;
+        return new GatewayStatus(
+                shardSessions.hasOpenQuestion(),
+                serviceClock.getServiceTime() < delayingJoinsUntil,
+                PromptPacer.isDelayingPrompts(shardSessions),
+                silenceMonitor.getReception(),
+                draining ? DisconnectReason.DRAINING : overloadRefusal);
+    }
+
+    private void sendComparisonPings(int pingCount) {
+        int remainingCount = pingCount;
+        for (int count = Math.min(sessions.size(), MAX_COMPARISON_CANDIDATE_COUNT);
+                count > 0 && remainingCount > 0;
+                count--) {
+            PlayerSession session = sessions.getFirst();
+            sessions.addLast(session);
+            remainingCount -= session.sendComparisonPing() ? 1 : 0;
+        }
+    }
+
+    private long getResolutionMicros(long now) {
+        if (hasActiveStream) {
+            return QUESTION_TICK_MICROS;
+        }
+        if (now - pingSchedule.getLastPingAt() <= Timeouts.SLOW_LINK_MICROS) {
+            return ControlPings.ARRIVAL_RESOLUTION_MICROS;
+        }
+        return sessions.isEmpty() ? IDLE_TICK_MICROS : SilenceMonitor.COMPARISON_INTERVAL_MICROS;
     }
 }

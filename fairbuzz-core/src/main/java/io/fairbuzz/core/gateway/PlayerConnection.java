@@ -14,7 +14,8 @@ import io.fairbuzz.core.model.SharedRuling;
 public interface PlayerConnection {
     void sendWelcome();
 
-    void sendPing(int id, int nextMillis);
+    /** With {@code withControlPing}, a WebSocket control ping that carries {@code id} precedes the text frame. */
+    void sendPing(int id, int nextMillis, boolean withControlPing);
 
     /** {@code elapsedMicros} is {@link io.fairbuzz.core.model.Durations#UNKNOWN} if the frame omits it. */
     void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros);

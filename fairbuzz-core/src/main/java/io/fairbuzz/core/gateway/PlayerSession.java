@@ -1,20 +1,26 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.link.AnswerTiming;
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.link.GatewayMessage;
-import io.fairbuzz.core.link.LinkTimeouts;
 import io.fairbuzz.core.link.PrimaryMessage;
-import io.fairbuzz.core.link.PromptAge;
+import io.fairbuzz.core.link.SessionIdentity;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.timing.AnswerTiming;
+import io.fairbuzz.core.timing.ConnectionClock;
+import io.fairbuzz.core.timing.GatewayClock;
+import io.fairbuzz.core.timing.Timeouts;
+import io.fairbuzz.core.timing.TimerQueue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,73 +33,84 @@ public final class PlayerSession {
     /** Exceeds the burst that the rate limit admits. */
     private static final int MAX_SUBMISSION_COUNT = 256;
 
-    /** A ping follows an answer without a reply after this long; the protocol promises some frame within 500 ms. */
-    private static final long REPLY_OVERDUE_MICROS = 200_000;
-
-    private static final long NEVER = Long.MAX_VALUE;
-    private static final AnswerTiming UNMEASURED = new AnswerTiming(Durations.UNKNOWN, 0, 0, 0, 0, 0, true);
-
-    final GatewayRoom room;
     final int handle;
-    final ConnectionProber prober;
+    final SessionIdentity identity;
 
-    long pingPostponedUntil = Long.MIN_VALUE;
-
-    private final GatewayContext context;
     private final PlayerConnection connection;
-    private final String playerId;
-    private final long sessionHash;
+    private final StreamSender stream;
+    private final GatewayClock clock;
+    private final StampSigner stamps;
+    private final ConnectionProber prober;
+    private final ConnectionTimeouts timeouts;
+    private final TimerQueue.Timer timer;
+    private final Consumer<PlayerSession> onDetached;
     private final List<Submission> submissions = new ArrayList<>(1);
-
+    /** Null until the welcome. */
+    private @Nullable RoomSettings settings;
     /** The last prompt. It outlives the ruling, so that a late answer has evidence. */
     private @Nullable PromptDelivery delivery;
 
-    /** When this connection began to wait for the primary's answer to its join. */
-    private long joinStartedAt;
-
-    private long replyOverdueAt = NEVER;
     private int lastSubmissionId;
     private int lastRuling;
     private boolean open = true;
     private boolean leaving;
-    private boolean welcomed;
-    private boolean away;
-
     /** Whether the frames that follow the welcome have been sent. Submissions wait for that, to be measured against the prompt. */
     private boolean joinCompleted;
 
     PlayerSession(
-            GatewayContext context,
-            GatewayRoom room,
-            PlayerConnection connection,
             int handle,
-            String playerId,
-            long sessionHash,
-            long now) {
-        this.context = context;
-        this.room = room;
-        this.connection = connection;
+            SessionIdentity identity,
+            PlayerConnection connection,
+            StreamSender stream,
+            GatewayClock clock,
+            PingSchedule pingSchedule,
+            TimerQueue timers,
+            StampSigner stamps,
+            Consumer<PlayerSession> onDetached) {
         this.handle = handle;
-        this.playerId = playerId;
-        this.sessionHash = sessionHash;
-        this.joinStartedAt = now;
-        this.prober = new ConnectionProber(now);
+        this.identity = identity;
+        this.connection = connection;
+        this.stream = stream;
+        this.clock = clock;
+        this.stamps = stamps;
+        this.prober = new ConnectionProber(
+                connection,
+                clock,
+                new ConnectionClock(clock, identity.roomId(), identity.playerId(), clock.getDrainedAt()),
+                pingSchedule);
+        this.timeouts = new ConnectionTimeouts(handle, prober, clock, stream);
+        this.timer = timers.createTimer(this::checkTimeouts);
+        this.onDetached = onDetached;
     }
 
     public void onPong(long id, long arrivedEarliest, long arrivedLatest) {
-        if (acceptFrame(arrivedEarliest, arrivedLatest)) {
+        if (open) {
             prober.recordPong(id, arrivedEarliest, arrivedLatest);
-            raiseAllowance(arrivedLatest);
+            if (delivery != null) {
+                delivery.recordPong(id, arrivedLatest);
+            }
+            recordFrame(arrivedEarliest, arrivedLatest);
+        }
+    }
+
+    /** Receives the pong of a WebSocket control ping. It shows that the path works, but not that the page's script runs. */
+    public void onControlPong(int id, long arrivedEarliest, long arrivedLatest) {
+        if (open && prober.controlPings.recordPong(id, arrivedEarliest, arrivedLatest)) {
+            clock.recordFrame(arrivedLatest);
+            if (delivery != null) {
+                delivery.recordPong(id, arrivedLatest);
+            }
         }
     }
 
     public void onDisplayed(int question, long arrivedEarliest, long arrivedLatest) {
-        PromptDelivery current = findDelivery(question);
-        if (acceptFrame(arrivedEarliest, arrivedLatest) && current != null && !current.displayed) {
-            current.displayed = true;
-            prober.estimator.addSample(
-                    arrivedLatest, arrivedEarliest - current.sentLatest, arrivedLatest - current.sentEarliest);
-            raiseAllowance(arrivedLatest);
+        if (open) {
+            PromptDelivery current = findDelivery(question);
+            if (current != null && !current.displayed) {
+                current.recordDisplay(arrivedEarliest, arrivedLatest);
+                timer.scheduleNoLaterThan(current.getCutoffPingTime());
+            }
+            recordFrame(arrivedEarliest, arrivedLatest);
         }
     }
 
@@ -104,13 +121,14 @@ public final class PlayerSession {
             @Nullable String choice,
             long arrivedEarliest,
             long arrivedLatest) {
-        if (!acceptFrame(arrivedEarliest, arrivedLatest)) {
+        if (!open) {
             return;
         }
         PromptDelivery current = findDelivery(question);
-        if ((current != null && current.prompt.stamp().equals(stamp))
-                || context.stamps.verifyStamp(stamp, room.roomId, question)) {
-            replyOverdueAt = Math.min(replyOverdueAt, arrivedEarliest + REPLY_OVERDUE_MICROS);
+        boolean validStamp = (current != null && current.question.prompt.stamp().equals(stamp))
+                || stamps.verifyStamp(stamp, identity.roomId(), question);
+        if (validStamp && !identity.spectator()) {
+            timer.scheduleNoLaterThan(timeouts.awaitReply(arrivedEarliest));
             addSubmission(new Submission(
                     ++lastSubmissionId,
                     question,
@@ -119,12 +137,13 @@ public final class PlayerSession {
                     arrivedEarliest,
                     arrivedLatest));
         } else {
-            connection.sendRefusal(question, RefusalReason.INVALID_STAMP);
+            recordFrame(arrivedEarliest, arrivedLatest);
+            connection.sendRefusal(question, validStamp ? RefusalReason.NOT_ELIGIBLE : RefusalReason.INVALID_STAMP);
         }
     }
 
     public void onPass(int question, long arrivedEarliest, long arrivedLatest) {
-        if (acceptFrame(arrivedEarliest, arrivedLatest)) {
+        if (open && !identity.spectator()) {
             addSubmission(new Submission(++lastSubmissionId, question, "", null, arrivedEarliest, arrivedLatest));
         }
     }
@@ -134,97 +153,48 @@ public final class PlayerSession {
         if (open) {
             open = false;
             this.leaving = leaving;
+            prober.clock.excludeFromComparison();
             detachIfSettled();
         }
     }
 
-    /** Any thread may call this. */
-    boolean hasSamePlayer(PlayerSession other) {
-        return playerId.equals(other.playerId) && room.roomId.equals(other.room.roomId);
-    }
-
-    boolean isOpen() {
-        return open;
-    }
-
-    boolean isWelcomed() {
-        return welcomed;
-    }
-
-    boolean isAway() {
-        return away;
-    }
-
-    boolean isReplyOverdue(long now) {
-        return now >= replyOverdueAt;
-    }
-
-    void setAway(boolean away) {
-        if (this.away != away) {
-            this.away = away;
-            room.link.sendMessage(new GatewayMessage.ReportAway(handle, away));
-        }
-    }
-
-    void sendPing() {
+    /** Closes the connection and discards its submissions, which the client resends elsewhere. */
+    void dropConnection(DisconnectReason reason) {
+        submissions.forEach(submission -> submission.copyCount = 0);
+        submissions.clear();
         if (open) {
-            replyOverdueAt = NEVER;
-            prober.sendPing(connection, context);
+            closeConnection(reason);
+        } else {
+            detachIfSettled();
         }
     }
 
-    /** Postpones the deadline, the lower bound and the away timeout by the time from {@code since} to {@code now}. */
-    void creditStall(long since, long now) {
-        prober.creditStall(now - since);
-        if (delivery != null) {
-            delivery.chargedFrom = Math.min(now, delivery.chargedFrom + now - since);
+    /** Pings a responsive connection, to compare it with a silent one. Returns whether it did. */
+    boolean sendComparisonPing() {
+        if (!open || settings == null || prober.clock.isSilent()) {
+            return false;
         }
+        prober.clock.startSample();
+        prober.sendPing(delivery != null && delivery.isAwaited());
+        timer.scheduleNoLaterThan(prober.clock.getOverdueTime());
+        return true;
     }
 
-    /** Restarts the deadline and the lower bound: the prompt or the answer may be held up by the node's own network. */
-    void creditIsolation(long now) {
-        if (!prober.isIsolated()) {
-            prober.markIsolated();
-            room.link.sendMessage(new GatewayMessage.ReportIsolation(handle));
-        }
-        if (delivery != null) {
-            delivery.chargedFrom = now;
-        }
-    }
-
-    /** Closes the connection. Its submissions are still delivered if the link survives. */
-    void disconnect(DisconnectReason reason) {
-        if (open) {
-            connection.close(reason);
-            onClosed(false);
-        }
-    }
-
-    /**
-     * Sends the connection's whole state on a new link.
-     *
-     * @param outageMicros how long the gateway was out of contact with a primary
-     */
-    void sendJoin(long outageMicros) {
-        room.link.sendMessage(new GatewayMessage.Join(
-                handle, room.roomId, playerId, sessionHash, welcomed, away, lastRuling, getPromptAge(outageMicros)));
-        // After a long outage the client may have abandoned this connection.
-        boolean mayHaveMoved = outageMicros > LinkTimeouts.MAX_FRAME_GAP_MICROS;
-        if (prober.isIsolated() || (mayHaveMoved && !away)) {
-            room.link.sendMessage(new GatewayMessage.ReportIsolation(handle));
-        }
+    /** Sends the connection's whole state on a new stream. */
+    void sendJoin() {
+        stream.sendMessage(new GatewayMessage.Join(handle, identity, settings != null, timeouts.isAway(), lastRuling));
         if (joinCompleted) {
-            joinStartedAt = context.readClock();
             submissions.forEach(this::sendSubmission);
         }
     }
 
-    void onWelcome() {
-        if (!welcomed && open) {
+    void deliverWelcome(RoomSettings roomSettings) {
+        if (settings == null && open) {
             connection.sendWelcome();
-            sendPing();
+            prober.sendPing(false);
+            timer.scheduleNoLaterThan(prober.clock.getOverdueTime());
         }
-        welcomed = true;
+        settings = roomSettings;
     }
 
     void completeJoin() {
@@ -234,47 +204,50 @@ public final class PlayerSession {
         }
     }
 
-    /** Sends the prompt at the opening of its question. */
-    void deliverPrompt(SharedPrompt prompt, PrimaryMessage.PromptRecipient recipient) {
-        // Another connection of the player on this gateway has the same stamp, and may have been served first.
-        long sentEarliest = recipient.hedged() ? room.getPromptReceivedAt() : context.readClock();
-        if (open) {
-            connection.sendPrompt(prompt, recipient.eligible(), Durations.UNKNOWN);
-            LivenessMonitor.postponePing(this, sentEarliest);
-        }
-        delivery = new PromptDelivery(prompt, false, sentEarliest, context.readClock());
-        delivery.allowanceMicros = prober.getAllowanceMicros(delivery.sentLatest, room.getSettings());
-        if (recipient.eligible()) {
-            room.awaitResponse(this, delivery);
+    /** Sends the prompt of the opening, unless a replay has done so while it was queued. */
+    void deliverPrompt(GatewayQuestion question, PrimaryMessage.PromptRecipient recipient) {
+        if (open && findDelivery(question.getNumber()) == null) {
+            long sentEarliest = clock.readClock();
+            sendPrompt(question, recipient.eligible(), Durations.UNKNOWN);
+            prober.postponePing(sentEarliest, handle);
+            boolean displayExpected = recipient.eligible() && (delivery == null || delivery.displayed);
+            delivery = new PromptDelivery(
+                    question,
+                    prober,
+                    recipient.hedged() ? PromptDelivery.Kind.HEDGED : PromptDelivery.Kind.SOLE,
+                    sentEarliest,
+                    clock.readClock());
+            delivery.displayExpected = displayExpected;
+            startDeadline(delivery, recipient.eligible());
         }
     }
 
     /** Adds the connection to the question that was open at its join, or at the replay of its join. */
-    void resumeQuestion(PrimaryMessage.Resume resume) {
-        SharedPrompt prompt = room.getPrompt();
-        PromptDelivery current = findDelivery(prompt.question());
+    void resumeQuestion(GatewayQuestion question, PrimaryMessage.Resume resume) {
+        PromptDelivery current = findDelivery(question.getNumber());
+        JudgedAnswer judged = resume.judged();
         if (current == null) {
-            long now = context.readClock();
-            if (open) {
-                repeatQuestion(prompt, resume, now);
+            long now = clock.readClock();
+            if (open && !resume.newSession()) {
+                sendPrompt(question, resume.eligible(), Durations.UNKNOWN);
+            } else if (open && resume.elapsedMicros() != Durations.UNKNOWN) {
+                sendPrompt(question, resume.eligible(), Math.max(resume.elapsedMicros(), now - question.receivedAt));
             }
-            current = new PromptDelivery(prompt, true, now, context.readClock());
-            long lostMicros = now
-                    - joinStartedAt
-                    + context.serviceClock.getPausedMicrosSince(joinStartedAt - resume.backdateMicros());
-            current.chargedFrom -= Math.max(0, resume.backdateMicros() - lostMicros);
-            current.allowanceMicros = room.getSettings().maxLinkDelayMicros();
+            if (open && judged != null) {
+                sendVerdict(question.getNumber(), judged.answer(), judged.refusal());
+            }
+            current = new PromptDelivery(question, prober, PromptDelivery.Kind.RESUMED, now, clock.readClock());
             delivery = current;
         }
         current.expiryReported = false;
-        if (resume.eligible() && !resume.passed() && resume.judged() == null) {
-            room.awaitResponse(this, current);
-        }
+        startDeadline(current, resume.eligible() && !resume.passed() && judged == null);
     }
 
-    void deliverCutoff(int question, long cutoffMicros) {
-        if (open && findDelivery(question) != null) {
-            connection.sendCutoff(question, cutoffMicros);
+    void deliverCutoff(GatewayQuestion question) {
+        PromptDelivery current = findDelivery(question.getNumber());
+        if (open && current != null) {
+            connection.sendCutoff(question.getNumber(), question.cutoffMicros);
+            timer.scheduleNoLaterThan(current.awaited ? current.getCutoffPingTime() : Timeouts.NEVER);
         }
     }
 
@@ -283,8 +256,10 @@ public final class PlayerSession {
             Submission submission = submissions.get(index);
             if (submission.id == submissionId) {
                 submissions.remove(index);
-                for (int copy = 0; open && submission.answer != null && copy < submission.copyCount; copy++) {
-                    sendVerdict(submission.question, submission.answer, refusal);
+                for (; submission.copyCount > 0; submission.copyCount--) {
+                    if (open && submission.answer != null) {
+                        sendVerdict(submission.question, submission.answer, refusal);
+                    }
                 }
                 detachIfSettled();
                 return;
@@ -299,25 +274,24 @@ public final class PlayerSession {
         }
     }
 
-    private void repeatQuestion(SharedPrompt prompt, PrimaryMessage.Resume resume, long now) {
-        // Without the question's age, a new session would restart the player's timer, so it gets no prompt.
-        if (!resume.newSession() || resume.elapsedMicros() != Durations.UNKNOWN) {
-            long elapsedMicros = resume.newSession()
-                    ? Math.max(resume.elapsedMicros(), now - room.getPromptReceivedAt())
-                    : Durations.UNKNOWN;
-            connection.sendPrompt(prompt, resume.eligible(), elapsedMicros);
-            if (room.getCutoffMicros() < prompt.answerWindowMicros()) {
-                connection.sendCutoff(prompt.question(), room.getCutoffMicros());
-            }
-        }
-        JudgedAnswer judged = resume.judged();
-        if (judged != null) {
-            sendVerdict(prompt.question(), judged.answer(), judged.refusal());
+    private void sendPrompt(GatewayQuestion question, boolean eligible, long elapsedMicros) {
+        connection.sendPrompt(question.prompt, eligible, elapsedMicros);
+        if (question.cutoffMicros < question.prompt.answerWindowMicros()) {
+            connection.sendCutoff(question.getNumber(), question.cutoffMicros);
         }
     }
 
+    private void startDeadline(PromptDelivery current, boolean awaited) {
+        current.awaited = awaited;
+        current.raiseAllowance(current.sentLatest, requireNonNull(settings));
+        if (current.isDisplayAwaited()) {
+            prober.awaitDisplay(current.sentLatest);
+        }
+        timer.scheduleNoLaterThan(Math.min(current.getCutoffPingTime(), prober.clock.getOverdueTime()));
+    }
+
     private void sendVerdict(int question, Answer answer, @Nullable RefusalReason refusal) {
-        replyOverdueAt = NEVER;
+        timeouts.recordReply();
         if (refusal == null) {
             connection.sendReceipt(question, answer.reactionMicros());
         } else {
@@ -325,82 +299,85 @@ public final class PlayerSession {
         }
     }
 
-    private boolean acceptFrame(long arrivedEarliest, long arrivedLatest) {
-        if (open) {
-            context.serviceClock.advance(arrivedLatest);
-            if (prober.isIsolated() && delivery != null) {
-                // TCP retransmission ends an outage at a different time for each connection.
-                delivery.chargedFrom = arrivedLatest;
+    /** Call after the frame's sample or acknowledgement has been recorded. */
+    private void recordFrame(long arrivedEarliest, long arrivedLatest) {
+        prober.recordFrame(arrivedEarliest, arrivedLatest);
+        if (delivery != null && delivery.isAwaited()) {
+            delivery.raiseAllowance(arrivedLatest, requireNonNull(settings));
+            if (delivery.isDisplayAwaited()) {
+                prober.awaitDisplay(arrivedLatest);
             }
-            context.lastFrameAt = arrivedEarliest;
-            prober.recordFrame(arrivedLatest);
-            setAway(false);
+            if (delivery.expiryReported || timeouts.isAway()) {
+                timer.scheduleNoLaterThan(arrivedLatest);
+            }
         }
-        return open;
+        timeouts.recordFrame(delivery);
+        timer.scheduleNoLaterThan(prober.clock.getOverdueTime());
+    }
+
+    private void checkTimeouts() {
+        if (!open || settings == null) {
+            return;
+        }
+        if (timeouts.isDead(settings)) {
+            closeConnection(DisconnectReason.IDLE_TIMEOUT);
+        } else {
+            timer.scheduleNoLaterThan(timeouts.checkTimeouts(delivery, settings));
+        }
     }
 
     private @Nullable PromptDelivery findDelivery(int question) {
-        return delivery != null && delivery.prompt.question() == question ? delivery : null;
-    }
-
-    private void raiseAllowance(long now) {
-        if (delivery != null && delivery.awaited) {
-            delivery.allowanceMicros =
-                    Math.max(delivery.allowanceMicros, prober.getAllowanceMicros(now, room.getSettings()));
-            room.withdrawExpiry(this, delivery, now);
-        }
+        return delivery != null && delivery.question.getNumber() == question ? delivery : null;
     }
 
     private void addSubmission(Submission submission) {
-        for (Submission pending : submissions) {
-            if (pending.question == submission.question
-                    && Objects.equals(pending.answer, submission.answer)
-                    && submission.answer != null) {
+        PromptDelivery current = findDelivery(submission.question);
+        if (current != null) {
+            current.awaited = false;
+        }
+        recordFrame(submission.arrivedEarliest, submission.arrivedLatest);
+        for (int index = 0; index < submissions.size() && submission.answer != null; index++) {
+            Submission pending = submissions.get(index);
+            if (pending.question == submission.question && submission.answer.equals(pending.answer)) {
                 pending.copyCount++;
                 return;
             }
         }
         if (submissions.size() == MAX_SUBMISSION_COUNT) {
-            disconnect(DisconnectReason.TOO_MANY_ANSWERS);
+            closeConnection(DisconnectReason.TOO_MANY_ANSWERS);
             return;
         }
         submissions.add(submission);
+        stream.awaitReply(submission);
         if (joinCompleted) {
             sendSubmission(submission);
         }
     }
 
     private void sendSubmission(Submission submission) {
-        PromptDelivery current = findDelivery(submission.question);
-        if (current != null) {
-            current.awaited = false;
-        }
         if (submission.answer == null) {
-            room.link.sendMessage(new GatewayMessage.SubmitPass(handle, submission.id, submission.question));
+            stream.sendMessage(new GatewayMessage.SubmitPass(handle, submission.id, submission.question));
             return;
         }
         if (submission.timing == null) {
-            submission.timing = current == null
-                    ? UNMEASURED
-                    : current.measureAnswer(submission, prober.estimator, context.serviceClock);
+            PromptDelivery current = findDelivery(submission.question);
+            submission.timing = current == null ? AnswerTiming.UNMEASURED : current.measureAnswer(submission);
         }
-        long heldMicros = context.readClock() - submission.arrivedLatest;
-        room.link.sendMessage(new GatewayMessage.SubmitAnswer(
+        long heldMicros = clock.readClock() - submission.arrivedLatest;
+        stream.sendMessage(new GatewayMessage.SubmitAnswer(
                 handle, submission.id, submission.question, submission.answer, submission.timing, heldMicros));
     }
 
-    private PromptAge getPromptAge(long outageMicros) {
-        if (delivery == null) {
-            return PromptAge.NONE;
-        }
-        long micros = context.readClock() - delivery.chargedFrom - LinkTimeouts.addRetryDelay(outageMicros);
-        return new PromptAge(delivery.prompt.question(), Math.max(0, micros));
+    /** The submissions are still delivered. */
+    private void closeConnection(DisconnectReason reason) {
+        connection.close(reason);
+        onClosed(false);
     }
 
     private void detachIfSettled() {
         if (!open && submissions.isEmpty()) {
-            room.link.sendMessage(new GatewayMessage.Detach(handle, leaving, getPromptAge(0)));
-            room.link.removeSession(this);
+            stream.sendMessage(new GatewayMessage.Detach(handle, leaving));
+            onDetached.accept(this);
         }
     }
 }

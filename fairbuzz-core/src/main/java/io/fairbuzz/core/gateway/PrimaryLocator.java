@@ -1,6 +1,7 @@
 package io.fairbuzz.core.gateway;
 
 import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.timing.Timeouts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,10 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Probes a shard's replicas for the primary, and tells an election from this gateway being cut off. Uses service time. */
 final class PrimaryLocator {
-    private static final long PROBE_INTERVAL_MICROS = 25_000;
 
-    /** How often a gateway with a working link asks another replica who leads. */
-    private static final long VERIFICATION_INTERVAL_MICROS = 1_000_000;
+    /** How often a gateway with a working stream asks another replica who leads. */
+    private static final long VERIFICATION_INTERVAL_MICROS = 2_000_000;
 
     /** A replica that has not replied for this long is unreachable. */
     private static final long REPLY_TIMEOUT_MICROS = 1_000_000;
@@ -32,14 +32,14 @@ final class PrimaryLocator {
 
     void probeReplicas(long serviceTime) {
         if (serviceTime >= nextProbeAt) {
-            nextProbeAt = serviceTime + PROBE_INTERVAL_MICROS;
+            nextProbeAt = serviceTime + Timeouts.PROBE_INTERVAL_MICROS;
             for (String nodeId : network.getReplicas(shard)) {
                 network.sendPacket(nodeId, shard, new GatewayPacket.Probe());
             }
         }
     }
 
-    /** Probes the other replicas in turn. A primary whose Raft node is blocked, as by a hung disk, keeps its links alive after it has been deposed. */
+    /** Probes the other replicas in turn. A primary whose Raft node is blocked, as by a hung disk, keeps its streams alive after it has been deposed. */
     void verifyPrimary(String primary, long serviceTime) {
         if (serviceTime >= nextVerificationAt) {
             nextVerificationAt = serviceTime + VERIFICATION_INTERVAL_MICROS;

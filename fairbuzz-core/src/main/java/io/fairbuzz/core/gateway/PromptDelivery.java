@@ -1,57 +1,119 @@
 package io.fairbuzz.core.gateway;
 
-import static java.util.Objects.requireNonNull;
-
-import io.fairbuzz.core.link.AnswerTiming;
 import io.fairbuzz.core.model.Durations;
-import io.fairbuzz.core.timing.DelayEstimator;
-import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.model.ProbeEvidence;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.timing.AnswerTiming;
+import io.fairbuzz.core.timing.PathClock;
+import io.fairbuzz.core.timing.Timeouts;
 
-/** When one connection got one prompt, and how long the room waits for it. */
+/** When one connection got one prompt, how long the room waits for its response, and the measurements of its answer. */
 final class PromptDelivery {
-    final SharedPrompt prompt;
-
-    /** Whether the connection joined after the question had opened, so that the player may have seen the prompt earlier. */
-    final boolean resumed;
-
-    /** The prompt left no earlier than this. It bounds a reaction time only if not {@link #resumed}. */
-    final long sentEarliest;
-
-    /** The prompt left no later than this. */
-    final long sentLatest;
-
-    /** The start of the deadline and of the lower bound: {@link #sentLatest}, backdated on a rejoin and advanced by lost time. */
-    long chargedFrom;
-
-    /** Never falls during a question. */
-    long allowanceMicros;
-
-    boolean awaited;
-    boolean displayed;
-    boolean overdueProbeSent;
-    boolean expiryReported;
-
-    PromptDelivery(SharedPrompt prompt, boolean resumed, long sentEarliest, long sentLatest) {
-        this.prompt = prompt;
-        this.resumed = resumed;
-        this.sentEarliest = sentEarliest;
-        this.sentLatest = sentLatest;
-        this.chargedFrom = sentLatest;
+    enum Kind {
+        /** At the opening, on the player's only connection. */
+        SOLE,
+        /** At the opening, on one of several connections, another of which may have had the prompt first. */
+        HEDGED,
+        /** After a join or a replay during the question. */
+        RESUMED
     }
 
-    /** Measures an answer to this prompt. Every uncertainty is resolved in the player's favor. */
-    AnswerTiming measureAnswer(Submission submission, DelayEstimator estimator, ServiceClock serviceClock) {
-        boolean firstPrompt = !resumed && prompt.stamp().equals(submission.stamp);
-        long minRoundTripMicros = Math.max(0, submission.arrivedEarliest - chargedFrom);
-        long delayMicros =
-                minRoundTripMicros - requireNonNull(submission.answer).reactionMicros();
+    final GatewayQuestion question;
+    final long sentLatest;
+    boolean awaited;
+    boolean displayed;
+    /** Whether the prompt counts as a probe. A client need not send {@code displayed}. */
+    boolean displayExpected;
+
+    boolean expiryReported;
+    /** The ping after the cutoff, whose pong follows any timely answer, or 0. */
+    int cutoffPingId;
+
+    private final ConnectionProber prober;
+    private final Kind kind;
+    private final long sentEarliest;
+
+    private final int precedingPingId;
+    private long usualRoundTripMicros;
+    private long acknowledgedAt = Timeouts.NEVER;
+    private long windowStartedAt;
+    /** Never falls during a question. */
+    private long allowanceMicros;
+
+    PromptDelivery(GatewayQuestion question, ConnectionProber prober, Kind kind, long sentEarliest, long sentLatest) {
+        this.question = question;
+        this.prober = prober;
+        this.kind = kind;
+        this.sentEarliest = sentEarliest;
+        this.sentLatest = sentLatest;
+        this.windowStartedAt = sentLatest;
+        this.precedingPingId = prober.getLastPingId();
+        this.usualRoundTripMicros = prober.controlPings.getUsualRoundTripMicros();
+    }
+
+    boolean isAwaited() {
+        return awaited && !question.closed;
+    }
+
+    boolean isDisplayAwaited() {
+        return displayExpected && acknowledgedAt == Timeouts.NEVER && awaited;
+    }
+
+    void recordDisplay(long arrivedEarliest, long arrivedLatest) {
+        displayed = true;
+        acknowledgedAt = Math.min(acknowledgedAt, arrivedLatest);
+        windowStartedAt = arrivedEarliest;
+        cutoffPingId = 0;
+        prober.estimator.addSample(arrivedLatest, arrivedEarliest - sentLatest, arrivedLatest - sentEarliest);
+    }
+
+    /** Records the text or control pong of {@code pingId}. */
+    void recordPong(long pingId, long arrivedLatest) {
+        if (pingId > precedingPingId) {
+            acknowledgedAt = Math.min(acknowledgedAt, arrivedLatest);
+        } else if (prober.controlPings.getAnsweredPingSentAt() <= sentEarliest) {
+            usualRoundTripMicros = prober.controlPings.getUsualRoundTripMicros();
+        }
+    }
+
+    void raiseAllowance(long now, RoomSettings settings) {
+        long micros = kind == Kind.RESUMED
+                ? settings.maxLinkDelayMicros()
+                : prober.estimator.getAllowanceMicros(now, settings);
+        allowanceMicros = Math.max(allowanceMicros, micros);
+    }
+
+    long getAllowanceMicros() {
+        return allowanceMicros;
+    }
+
+    long getCutoffPingTime() {
+        return question.cutoffMicros
+                + Math.max(windowStartedAt, sentLatest + Math.min(allowanceMicros, Timeouts.CUTOFF_PING_DELAY_MICROS));
+    }
+
+    /** Returns the earliest time at which the deadline can pass. */
+    long computeDeadline() {
+        long cutoffMicros = question.cutoffMicros;
+        return prober.clock.computeDueTime(
+                sentLatest, cutoffMicros + Timeouts.getTimerToleranceMicros(cutoffMicros) + allowanceMicros);
+    }
+
+    /** Every uncertainty is resolved against a refusal. */
+    AnswerTiming measureAnswer(Submission submission) {
+        boolean sole = kind == Kind.SOLE && question.prompt.stamp().equals(submission.stamp);
+        long provedUntil = prober.controlPings.getAnsweredPingSentAt();
+        PathClock clock = prober.clock.selectClock(sentEarliest);
         return new AnswerTiming(
-                firstPrompt ? Math.max(0, submission.arrivedLatest - sentEarliest) : Durations.UNKNOWN,
-                minRoundTripMicros,
-                estimator.predictDelayMicros(submission.arrivedLatest),
+                sole ? Math.max(0, submission.arrivedLatest - sentEarliest) : Durations.UNKNOWN,
+                Math.max(0, submission.arrivedEarliest - sentLatest),
+                prober.estimator.predictDelayMicros(submission.arrivedLatest),
                 allowanceMicros,
-                Math.max(serviceClock.getPausedMicrosSince(sentEarliest), chargedFrom - sentLatest),
-                Math.max(0, delayMicros - estimator.getExplainedDelayMicros()),
-                resumed);
+                clock.getStoppedMicros(sentEarliest, submission.arrivedLatest),
+                new ProbeEvidence(
+                        usualRoundTripMicros,
+                        sole && provedUntil > acknowledgedAt ? provedUntil - acknowledgedAt : Durations.UNKNOWN),
+                kind == Kind.RESUMED,
+                clock.hasStoppedSince(sentEarliest));
     }
 }

@@ -1,7 +1,7 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.link.AnswerTiming;
 import io.fairbuzz.core.model.Answer;
+import io.fairbuzz.core.timing.AnswerTiming;
 import org.jspecify.annotations.Nullable;
 
 /** An answer or a pass that the gateway keeps, and replays to each new primary, until the reply. */
@@ -9,16 +9,13 @@ final class Submission {
     final int id;
     final int question;
     final String stamp;
-
     /** Null for a pass. */
     final @Nullable Answer answer;
 
     final long arrivedEarliest;
     final long arrivedLatest;
-
-    /** Each copy gets its own reply frame. */
+    /** Each copy gets its own reply frame. It is 0 once no reply is awaited. */
     int copyCount = 1;
-
     /** Measured once, so that every primary judges the same figures. */
     @Nullable
     AnswerTiming timing;

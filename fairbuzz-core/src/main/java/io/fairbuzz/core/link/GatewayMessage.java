@@ -4,10 +4,10 @@ import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.Answer;
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.timing.AnswerTiming;
 
-/**
- * What a gateway tells a primary about one connection.
- */
+/** What a gateway tells a primary about one connection. */
 public sealed interface GatewayMessage extends Encodable {
     /** Returns the gateway's number for the connection. */
     int handle();
@@ -17,35 +17,21 @@ public sealed interface GatewayMessage extends Encodable {
      *
      * @param welcomed whether this repeats a completed join, which must not displace another session
      * @param lastRuling the last question whose ruling the connection has received, or 0
-     * @param promptAge excludes the time that the gateway had no link
      */
-    record Join(
-            int handle,
-            String roomId,
-            String playerId,
-            long sessionHash,
-            boolean welcomed,
-            boolean away,
-            int lastRuling,
-            PromptAge promptAge)
+    record Join(int handle, SessionIdentity identity, boolean welcomed, boolean away, int lastRuling)
             implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(1)
                     .writeNumber(handle)
-                    .writeString(roomId)
-                    .writeString(playerId)
-                    .writeNumber(sessionHash)
+                    .writeValue(identity)
                     .writeBoolean(welcomed)
                     .writeBoolean(away)
-                    .writeNumber(lastRuling)
-                    .writeValue(promptAge);
+                    .writeNumber(lastRuling);
         }
     }
 
-    /**
-     * An answer with a valid stamp, which arrived at least {@code heldMicros} ago.
-     */
+    /** An answer with a valid stamp, which arrived at least {@code heldMicros} ago. */
     record SubmitAnswer(int handle, int submissionId, int question, Answer answer, AnswerTiming timing, long heldMicros)
             implements GatewayMessage {
         @Override
@@ -68,11 +54,11 @@ public sealed interface GatewayMessage extends Encodable {
     }
 
     /**
-     * The deadline has passed or, if not {@code expired}, a new delay sample has extended it.
+     * The deadline has passed or, if not {@code expired}, a later frame has extended it.
      *
-     * @param silent whether a ping is unanswered, so that the client may be replacing the connection
+     * @param silenceMicros the time since the last frame of a silent connection, or {@link Durations#UNKNOWN} if it responds
      */
-    record ReportExpiry(int handle, int question, boolean expired, boolean silent, long allowanceMicros)
+    record ReportExpiry(int handle, int question, boolean expired, long silenceMicros, long allowanceMicros)
             implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
@@ -80,49 +66,28 @@ public sealed interface GatewayMessage extends Encodable {
                     .writeNumber(handle)
                     .writeNumber(question)
                     .writeBoolean(expired)
-                    .writeBoolean(silent)
+                    .writeNumber(silenceMicros)
                     .writeNumber(allowanceMicros);
         }
-    }
 
-    record ReportAway(int handle, boolean away) implements GatewayMessage {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(5).writeNumber(handle).writeBoolean(away);
+        public boolean isSilent() {
+            return silenceMicros != Durations.UNKNOWN;
         }
     }
 
-    /**
-     * The connection has ended.
-     *
-     * @param leaving whether the client gave up the seat
-     */
-    record Detach(int handle, boolean leaving, PromptAge promptAge) implements GatewayMessage {
+    /** The connection is {@code away}, {@code silenceMicros} after its last frame, or has sent a frame again. */
+    record ReportAway(int handle, boolean away, long silenceMicros) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(6).writeNumber(handle).writeBoolean(leaving).writeValue(promptAge);
+            writer.writeByte(5).writeNumber(handle).writeBoolean(away).writeNumber(silenceMicros);
         }
     }
 
-    /** The gateway is cut off from its clients, or was out of contact for long, so the player gets the reconnect grace. */
-    record ReportIsolation(int handle) implements GatewayMessage {
+    /** The last message of a connection. {@code leaving} is true if the client gave up the seat. */
+    record Detach(int handle, boolean leaving) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(7).writeNumber(handle);
-        }
-    }
-
-    /** The gateway refuses or delays joins, so a disconnected player's absence may be time lost to the service. */
-    record ReportOverload() implements GatewayMessage {
-        /** Handles start at 1. */
-        @Override
-        public int handle() {
-            return 0;
-        }
-
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(8);
+            writer.writeByte(6).writeNumber(handle).writeBoolean(leaving);
         }
     }
 
@@ -131,13 +96,10 @@ public sealed interface GatewayMessage extends Encodable {
             case 1 ->
                 new Join(
                         reader.readInt(),
-                        reader.readString(),
-                        reader.readString(),
-                        reader.readLong(),
+                        SessionIdentity.read(reader),
                         reader.readBoolean(),
                         reader.readBoolean(),
-                        reader.readInt(),
-                        PromptAge.read(reader));
+                        reader.readInt());
             case 2 ->
                 new SubmitAnswer(
                         reader.readInt(),
@@ -149,15 +111,9 @@ public sealed interface GatewayMessage extends Encodable {
             case 3 -> new SubmitPass(reader.readInt(), reader.readInt(), reader.readInt());
             case 4 ->
                 new ReportExpiry(
-                        reader.readInt(),
-                        reader.readInt(),
-                        reader.readBoolean(),
-                        reader.readBoolean(),
-                        reader.readLong());
-            case 5 -> new ReportAway(reader.readInt(), reader.readBoolean());
-            case 6 -> new Detach(reader.readInt(), reader.readBoolean(), PromptAge.read(reader));
-            case 7 -> new ReportIsolation(reader.readInt());
-            case 8 -> new ReportOverload();
+                        reader.readInt(), reader.readInt(), reader.readBoolean(), reader.readLong(), reader.readLong());
+            case 5 -> new ReportAway(reader.readInt(), reader.readBoolean(), reader.readLong());
+            case 6 -> new Detach(reader.readInt(), reader.readBoolean());
             default -> throw reader.createTagError(GatewayMessage.class);
         };
     }

@@ -8,8 +8,8 @@ import java.util.List;
 /**
  * What travels from a gateway to a replica. Packets may be lost.
  *
- * <p>A link is one {@code epoch} of a gateway with one {@code term} of a primary. Each direction numbers its batches from 0.
- * A gap ends the link; the gateway then opens a new epoch and replays its state.
+ * <p>A stream is one {@code epoch} of a gateway with one {@code term} of a primary. Each direction numbers its batches from 0.
+ * A gap ends the stream; the gateway then opens a new epoch and replays its state.
  */
 public sealed interface GatewayPacket extends Encodable {
 
@@ -26,14 +26,24 @@ public sealed interface GatewayPacket extends Encodable {
     /**
      * An empty batch is a heartbeat.
      */
-    record Batch(long term, long epoch, long sequence, List<GatewayMessage> messages) implements GatewayPacket {
+    record Batch(long term, long epoch, long sequence, GatewayStatus status, List<GatewayMessage> messages)
+            implements GatewayPacket {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(2)
                     .writeNumber(term)
                     .writeNumber(epoch)
                     .writeNumber(sequence)
+                    .writeValue(status)
                     .writeList(messages);
+        }
+    }
+
+    /** Travels from a replica to its primary, which copies it into the log as a {@code MarkClock} record. */
+    record ClockReading(long clockId, long reading) implements GatewayPacket {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(3).writeNumber(clockId).writeNumber(reading);
         }
     }
 
@@ -42,7 +52,12 @@ public sealed interface GatewayPacket extends Encodable {
             case 1 -> new Probe();
             case 2 ->
                 new Batch(
-                        reader.readLong(), reader.readLong(), reader.readLong(), reader.readList(GatewayMessage::read));
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        GatewayStatus.read(reader),
+                        reader.readList(GatewayMessage::read));
+            case 3 -> new ClockReading(reader.readLong(), reader.readLong());
             default -> throw reader.createTagError(GatewayPacket.class);
         };
     }

@@ -83,14 +83,13 @@ public sealed interface PrimaryMessage extends Encodable {
      *
      * @param newSession whether the session differs from the one seated when the question opened
      * @param elapsedMicros an underestimate of the question's age, or {@link io.fairbuzz.core.model.Durations#UNKNOWN}
-     * @param backdateMicros the part of that age which counts against the player
      */
     record Resume(
             int handle,
             boolean eligible,
             boolean newSession,
             long elapsedMicros,
-            long backdateMicros,
+
             boolean passed,
             @Nullable JudgedAnswer judged)
             implements PrimaryMessage {
@@ -101,7 +100,6 @@ public sealed interface PrimaryMessage extends Encodable {
                     .writeBoolean(eligible)
                     .writeBoolean(newSession)
                     .writeNumber(elapsedMicros)
-                    .writeNumber(backdateMicros)
                     .writeBoolean(passed)
                     .writeOptional(judged);
         }
@@ -148,7 +146,6 @@ public sealed interface PrimaryMessage extends Encodable {
                         reader.readInt(),
                         reader.readBoolean(),
                         reader.readBoolean(),
-                        reader.readLong(),
                         reader.readLong(),
                         reader.readBoolean(),
                         reader.readOptional(JudgedAnswer::read));

@@ -22,17 +22,21 @@ public sealed interface ReplicaPacket extends Encodable {
     }
 
     /**
-     * An empty batch is a heartbeat.
+     * An empty batch is a heartbeat. {@code active} announces the short heartbeat interval.
      */
-    record Batch(long epoch, long sequence, List<PrimaryMessage> messages) implements ReplicaPacket {
+    record Batch(long epoch, long sequence, boolean active, List<PrimaryMessage> messages) implements ReplicaPacket {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(2).writeNumber(epoch).writeNumber(sequence).writeList(messages);
+            writer.writeByte(2)
+                    .writeNumber(epoch)
+                    .writeNumber(sequence)
+                    .writeBoolean(active)
+                    .writeList(messages);
         }
     }
 
     /**
-     * The link of {@code epoch} has ended.
+     * The stream of {@code epoch} has ended.
      */
     record Reset(long epoch) implements ReplicaPacket {
         @Override
@@ -44,7 +48,12 @@ public sealed interface ReplicaPacket extends Encodable {
     static ReplicaPacket read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new ProbeReply(reader.readLong(), reader.readOptionalString());
-            case 2 -> new Batch(reader.readLong(), reader.readLong(), reader.readList(PrimaryMessage::read));
+            case 2 ->
+                new Batch(
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readBoolean(),
+                        reader.readList(PrimaryMessage::read));
             case 3 -> new Reset(reader.readLong());
             default -> throw reader.createTagError(ReplicaPacket.class);
         };

@@ -6,12 +6,22 @@ public enum DisconnectReason {
     UNKNOWN_ROOM,
     /** This gateway cannot reach the room's primary (4002). */
     PRIMARY_UNREACHABLE,
-    /** The client has been silent for minutes, or for {@code max_link_delay} during an outage of this node (4002). */
+    /** The client has been silent for minutes, or is away while this node hears no client (4002). */
     IDLE_TIMEOUT,
     /** A newer session holds the seat (4003). */
     SESSION_REPLACED,
     /** This is the oldest of more than 3 connections of one session (4002). */
     TOO_MANY_CONNECTIONS,
     /** Too many distinct answers await a reply (4004). */
-    TOO_MANY_ANSWERS
+    TOO_MANY_ANSWERS,
+    /** The node is about to stop (4002). */
+    DRAINING,
+    /** The node cannot serve its seated players in time, and this player has no seat (4002). */
+    OVERLOADED,
+    /** The host has banned the player (4001). */
+    BANNED,
+    /** The host has removed the player (4001). */
+    REMOVED,
+    /** The host has closed the room (4001). */
+    ROOM_CLOSED
 }

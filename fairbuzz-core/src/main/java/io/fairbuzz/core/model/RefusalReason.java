@@ -12,7 +12,8 @@ public enum RefusalReason {
     EXCEEDS_ROUND_TRIP("reaction_us is longer than the observed time between the prompt and the answer."),
     WINDOW_EXPIRED("reaction_us is longer than answer_window_ms."),
     FALSE_START("reaction_us is shorter than min_reaction_ms."),
-    EXCESSIVE_DELAY("The observed round trip exceeds reaction_us by more than max_link_delay_ms.");
+    EXCESSIVE_DELAY(
+            "The observed round trip exceeds reaction_us by more than max_link_delay_ms, or the client answered pings for over 1 s after the reported reaction.");
 
     private final String detail;
 

@@ -1,35 +1,35 @@
 package io.fairbuzz.core.primary;
 
+import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.presence.ConnectionState;
 import org.jspecify.annotations.Nullable;
 
 /** The primary's view of one connection. */
-final class Attachment {
-    final GatewayLink link;
+final class Attachment extends ConnectionState {
+    final GatewayStream stream;
     final int handle;
-    final Player player;
-    final long attachedAt;
-
+    /** The last question whose ruling the connection had at its join, or 0. */
+    final int knownRuling;
     /** Whether the welcome has been sent, after which the connection gets every prompt and ruling. */
     boolean welcomed;
+    /** Whether the connection no longer belongs to its player. Its gateway may not know that yet. */
+    boolean detached;
 
-    boolean away;
-
-    /** The question whose deadline has passed on this connection, or 0. */
-    int expiredQuestion;
-
-    /** The time before the join that was lost to an outage which the primary learned of only afterward. */
-    long lateCreditMicros;
-
-    Attachment(GatewayLink link, int handle, Player player, long attachedAt) {
-        this.link = link;
-        this.handle = handle;
-        this.player = player;
-        this.attachedAt = attachedAt;
+    Attachment(GatewayStream stream, GatewayMessage.Join join) {
+        super(join.away());
+        this.stream = stream;
+        this.handle = join.handle();
+        this.knownRuling = join.lastRuling();
     }
 
     void sendReply(int submissionId, @Nullable RefusalReason refusal) {
-        link.sendMessage(new PrimaryMessage.Reply(handle, submissionId, refusal));
+        stream.sendMessage(new PrimaryMessage.Reply(handle, submissionId, refusal));
+    }
+
+    void sendDisconnect(DisconnectReason reason) {
+        stream.sendMessage(new PrimaryMessage.Disconnect(handle, reason));
     }
 }

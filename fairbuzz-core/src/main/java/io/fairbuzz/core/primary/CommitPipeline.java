@@ -1,9 +1,9 @@
 package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.codec.BinaryWriter;
-import io.fairbuzz.core.link.LinkTimeouts;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -102,10 +102,16 @@ final class CommitPipeline {
         openEntryDueAt = Math.min(openEntryDueAt, nextPacedEntryAt);
     }
 
-    void flush(long now) {
-        if (openEntry != null && now >= openEntryDueAt && uncommitted.size() < MAX_ENTRIES_IN_FLIGHT) {
-            appendEntry(openEntry);
+    /** Proposes the open entry if it is due. Returns the time of the next call, unless a commit comes first. */
+    long flush(long now) {
+        if (openEntry == null || uncommitted.size() >= MAX_ENTRIES_IN_FLIGHT) {
+            return Timeouts.NEVER;
         }
+        if (now < openEntryDueAt) {
+            return openEntryDueAt;
+        }
+        appendEntry(openEntry);
+        return Timeouts.NEVER;
     }
 
     void onRecordApplied(boolean effective) {
@@ -117,12 +123,12 @@ final class CommitPipeline {
         }
     }
 
-    boolean isIdle() {
+    private boolean isIdle() {
         return appliedCount == proposedCount && callbacks.isEmpty();
     }
 
     boolean isStalled(long now) {
-        return !uncommitted.isEmpty() && now - uncommitted.element().appendedAt() > LinkTimeouts.STALL_MICROS;
+        return !uncommitted.isEmpty() && now - uncommitted.element().appendedAt() > Timeouts.COMMIT_STALL_MICROS;
     }
 
     boolean isOverloaded() {

@@ -2,7 +2,6 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.link.PrimaryMessage;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,29 +16,29 @@ final class FanOut<R> {
     /** Marks the players that were visited, without keeping this object reachable. */
     private final Object mark = new Object();
 
-    private final Player[] players;
+    private final List<Player> players;
     private final BiConsumer<Player, FanOut<R>> addRecipients;
     private final Function<List<R>, PrimaryMessage> createMessage;
-    private final Map<GatewayLink, List<R>> recipientsByLink = new LinkedHashMap<>();
+    private final Map<GatewayStream, List<R>> recipientsByStream = new LinkedHashMap<>();
     private int nextIndex;
 
     /** {@code addRecipients} runs once for each of {@code players}, and calls {@link #addRecipient} for their connections. */
     FanOut(
-            Collection<Player> players,
+            List<Player> players,
             BiConsumer<Player, FanOut<R>> addRecipients,
             Function<List<R>, PrimaryMessage> createMessage) {
-        this.players = players.toArray(new Player[0]);
+        this.players = players;
         this.addRecipients = addRecipients;
         this.createMessage = createMessage;
     }
 
     /** Visits up to {@code maxPlayerCount} further players, and returns whether everything has been sent. */
     boolean runStep(int maxPlayerCount) {
-        int endIndex = nextIndex + Math.min(maxPlayerCount, players.length - nextIndex);
+        int endIndex = nextIndex + Math.min(maxPlayerCount, players.size() - nextIndex);
         while (nextIndex < endIndex) {
-            visitPlayer(players[nextIndex++]);
+            visitPlayer(players.get(nextIndex++));
         }
-        if (nextIndex < players.length) {
+        if (nextIndex < players.size()) {
             return false;
         }
         sendRemaining();
@@ -52,13 +51,13 @@ final class FanOut<R> {
         sendRemaining();
     }
 
-    void addRecipient(GatewayLink link, R recipient) {
-        List<R> recipients = recipientsByLink.computeIfAbsent(link, _ -> new ArrayList<>());
+    void addRecipient(GatewayStream stream, R recipient) {
+        List<R> recipients = recipientsByStream.computeIfAbsent(stream, _ -> new ArrayList<>());
         recipients.add(recipient);
-        if (recipients.size() == GatewayLink.MAX_BATCH_FRAMES) {
-            recipientsByLink.remove(link);
-            link.sendMessage(createMessage.apply(recipients));
-            link.flush();
+        if (recipients.size() == GatewayStream.MAX_BATCH_FRAMES) {
+            recipientsByStream.remove(stream);
+            stream.sendMessage(createMessage.apply(recipients));
+            stream.flush();
         }
     }
 
@@ -70,7 +69,7 @@ final class FanOut<R> {
     }
 
     private void sendRemaining() {
-        recipientsByLink.forEach((link, recipients) -> link.sendMessage(createMessage.apply(recipients)));
-        recipientsByLink.clear();
+        recipientsByStream.forEach((stream, recipients) -> stream.sendMessage(createMessage.apply(recipients)));
+        recipientsByStream.clear();
     }
 }

@@ -8,6 +8,9 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.ServiceClock;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Queue;
@@ -19,7 +22,12 @@ final class HostCommands {
     private static final int MAX_PENDING_REQUESTS = 20_000;
     private static final int MAX_TOKEN_COUNTERS = 20_000;
 
-    private final PrimaryContext context;
+    private final ShardState state;
+    private final RoomTable rooms;
+    private final CommitPipeline pipeline;
+    private final ServiceClock clock;
+    private final QuestionAges ages;
+    private final boolean readOnly;
 
     /** In log order. */
     private final Queue<Consumer<HostReply>> pendingReplies = new ArrayDeque<>();
@@ -27,16 +35,27 @@ final class HostCommands {
     /** Tokens issued for each room in this term, least recently used first. A lost count only affects load balance. */
     private final LinkedHashMap<String, Long> tokenCounts = new LinkedHashMap<>();
 
-    HostCommands(PrimaryContext context) {
-        this.context = context;
+    HostCommands(
+            ShardState state,
+            RoomTable rooms,
+            CommitPipeline pipeline,
+            ServiceClock clock,
+            QuestionAges ages,
+            boolean readOnly) {
+        this.state = state;
+        this.rooms = rooms;
+        this.pipeline = pipeline;
+        this.clock = clock;
+        this.ages = ages;
+        this.readOnly = readOnly;
     }
 
     void submitRequest(HostRequest request, Consumer<HostReply> reply) {
-        if (context.readOnly != (request instanceof HostRequest.ImportValues)) {
+        if (readOnly != (request instanceof HostRequest.ImportValues)) {
             reply.accept(new HostReply.Failure(HostReply.Reason.READ_ONLY));
             return;
         }
-        if (pendingReplies.size() >= MAX_PENDING_REQUESTS || context.pipeline.isOverloaded()) {
+        if (pendingReplies.size() >= MAX_PENDING_REQUESTS || pipeline.isOverloaded()) {
             reply.accept(new HostReply.Failure(HostReply.Reason.OVERLOADED));
             return;
         }
@@ -61,7 +80,7 @@ final class HostCommands {
     }
 
     private void reserveTokens(HostRequest.ReserveTokens request, Consumer<HostReply> reply) {
-        if (context.state.findRoom(request.roomId()) != null) {
+        if (state.findRoom(request.roomId()) != null) {
             reply.accept(countTokens(request));
         } else {
             proposeCommand(new LogRecord.ConfirmLeadership(), reply, _ -> countTokens(request));
@@ -69,7 +88,7 @@ final class HostCommands {
     }
 
     private HostReply countTokens(HostRequest.ReserveTokens request) {
-        Room room = context.state.findRoom(request.roomId());
+        Room room = state.findRoom(request.roomId());
         if (room == null) {
             return new HostReply.Failure(HostReply.Reason.ROOM_NOT_FOUND);
         }
@@ -83,26 +102,30 @@ final class HostCommands {
     }
 
     private void openQuestion(HostRequest.OpenQuestion request, Consumer<HostReply> reply) {
-        long proposedAt = context.readClock();
+        long proposedAt = clock.readClock();
+        ages.proposeReadings(pipeline);
         proposeCommand(
                 new LogRecord.OpenQuestion(request.roomId(), request.question(), request.settings()),
                 reply,
                 effective -> {
-                    Room room = context.state.findRoom(request.roomId());
+                    Room room = state.findRoom(request.roomId());
                     if (room == null) {
                         return new HostReply.Failure(HostReply.Reason.ROOM_NOT_FOUND);
                     }
                     if (!effective) {
                         return explainRejection(room, request);
                     }
-                    PrimaryRoom.activate(context, room).startRound(requireNonNull(room.getOpenQuestion()), proposedAt);
+                    rooms.activateRoom(room)
+                            .startRound(
+                                    requireNonNull(room.getOpenQuestion()),
+                                    QuestionAge.createProposed(proposedAt, clock.readClock()));
                     return new HostReply.Created(false);
                 });
     }
 
     private HostReply explainRejection(Room room, HostRequest.OpenQuestion request) {
         Question open = room.findOpenQuestion(request.question());
-        RulingHeader closed = context.state.getArchive().findRuling(room.getId(), request.question());
+        RulingHeader closed = state.getArchive().findRuling(room.getId(), request.question());
         String bodyHash = open != null ? open.getSettings().bodyHash() : closed != null ? closed.bodyHash() : null;
         if (bodyHash != null) {
             return bodyHash.equals(request.settings().bodyHash())
@@ -117,8 +140,7 @@ final class HostCommands {
 
     private void proposeCommand(LogRecord record, Consumer<HostReply> reply, Function<Boolean, HostReply> createReply) {
         pendingReplies.add(reply);
-        context.pipeline.proposeRecord(
-                record, effective -> pendingReplies.remove().accept(createReply.apply(effective)));
-        context.pipeline.expediteCommit();
+        pipeline.proposeRecord(record, effective -> pendingReplies.remove().accept(createReply.apply(effective)));
+        pipeline.expediteCommit();
     }
 }

@@ -2,221 +2,276 @@ package io.fairbuzz.core.primary;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fairbuzz.core.archive.Archive;
-import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.link.PrimaryMessage;
 import io.fairbuzz.core.log.Question;
-import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.log.Seat;
+import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.DisconnectReason;
-import io.fairbuzz.core.model.PlayerResult;
-import io.fairbuzz.core.model.RoomSettings;
-import io.fairbuzz.core.model.RulingSummary;
-import io.fairbuzz.core.model.SharedRuling;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.round.Round;
+import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.timing.TimerQueue;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** A room with players or an open question, on its primary: admits connections and routes their submissions. */
+/**
+ * A room with connections, seats or an open question, on its primary. It routes the connections' messages, and does the
+ * work that grows with the room in steps, so that other rooms do not wait for a large one.
+ */
 final class PrimaryRoom {
-    final String id;
-    final RoomSettings settings;
+    /** A welcome may read a page of results, which costs this many times as much as one player of a fan-out. */
+    private static final int WELCOME_COST = 32;
 
-    /** The seats as proposed, which may be ahead of the committed ones. */
-    final Map<String, Player> players = new LinkedHashMap<>();
+    private record PendingWelcome(Player player, Attachment attachment) {}
 
-    private final PrimaryContext context;
-    private final LateAnswers lateAnswers;
-
+    private final Roster roster;
+    private final ClosedQuestions closedQuestions;
+    private final CommitPipeline pipeline;
+    private final ReplicaEnvironment environment;
+    private final ServiceClock clock;
+    private final TimerQueue.Timer stepTimer;
+    private final TimerQueue.Timer timeLimitTimer;
+    private final Runnable onIdle;
+    /** The connections whose seats are committed. */
+    private final Queue<PendingWelcome> pendingWelcomes = new ArrayDeque<>();
     /** Not null exactly while the committed room has an open question. */
-    private @Nullable Round round;
-
+    private @Nullable RoundDriver driver;
     /** The last prompt or ruling, until it is sent to everybody. */
     private @Nullable FanOut<?> fanOut;
 
-    private PrimaryRoom(PrimaryContext context, Room committed) {
-        this.context = context;
-        this.id = committed.getId();
-        this.settings = committed.getSettings();
-        this.lateAnswers = new LateAnswers(context, id, settings);
+    /** {@code onIdle} runs when the room has neither a member nor an open question. */
+    PrimaryRoom(
+            Roster roster,
+            ClosedQuestions closedQuestions,
+            CommitPipeline pipeline,
+            ReplicaEnvironment environment,
+            ServiceClock clock,
+            TimerQueue timers,
+            Runnable onIdle) {
+        this.roster = roster;
+        this.closedQuestions = closedQuestions;
+        this.pipeline = pipeline;
+        this.environment = environment;
+        this.clock = clock;
+        this.stepTimer = timers.createTimer(this::runStep);
+        this.timeLimitTimer = timers.createTimer(this::runStep);
+        this.onIdle = onIdle;
+        roster.setPresenceListener(this::onPresenceChanged);
     }
 
-    /** Returns the primary's state for the room, creating it if the room was idle. */
-    static PrimaryRoom activate(PrimaryContext context, Room committed) {
-        return context.rooms.computeIfAbsent(committed.getId(), _ -> new PrimaryRoom(context, committed));
-    }
-
-    /** Takes over from an earlier primary. {@code openedAt} is when this replica applied the open question, if known. */
-    void recoverState(Room committed, @Nullable Long openedAt) {
-        Question question = committed.getOpenQuestion();
-        if (question != null) {
-            round = new Round(
-                    context,
-                    this,
-                    question,
-                    openedAt == null
-                            ? QuestionAge.createUnknown(context.readClock())
-                            : QuestionAge.createInherited(openedAt));
-        }
-        for (Seat seat : committed.getSeats()) {
-            Player player = addPlayer(seat);
-            if (round != null && openedAt != null) {
-                round.updatePromptWithheld(player);
+    /** Takes over the seats from an earlier primary, after {@link #startRound} for any open question. */
+    void recoverSeats(Collection<Seat> seats, long now) {
+        for (Seat seat : seats) {
+            Player player = roster.recoverSeat(seat, now);
+            if (driver != null && driver.round.getAge().measured()) {
+                driver.updatePromptWithheld(player);
             }
-            player.awaitReplay();
         }
     }
 
+    void startRound(Question committed, QuestionAge age) {
+        driver = new RoundDriver(
+                new Round(roster.roomId, roster.settings, committed, age),
+                roster,
+                pipeline,
+                environment,
+                clock,
+                stepTimer,
+                ranking -> endRound(ranking, committed.getSettings()));
+    }
+
+    /** Requires that this primary has proposed the ruling of the open question. */
+    Ranking getProposedRanking() {
+        return requireNonNull(requireNonNull(driver).getProposedRanking());
+    }
+
+    /** Proposes a ruling without a ranking for {@code question}. Returns false unless that question still takes answers. */
+    boolean voidQuestion(int question) {
+        RoundDriver collecting = findCollectingRound(question);
+        if (collecting != null) {
+            collecting.proposeRuling(CloseEvidence.Reason.VOIDED, clock.readClock());
+        }
+        return collecting != null;
+    }
+
+    /** Closes the player's connections with {@code reason} and releases the seat. The player is no longer awaited. */
+    void removePlayer(String playerId, DisconnectReason reason) {
+        Player player = roster.findPlayer(playerId);
+        if (player != null) {
+            roster.removePlayer(player, reason);
+        }
+    }
+
+    /** Like {@link #removePlayer}, for all players and spectators. */
+    void removeMembers(DisconnectReason reason) {
+        roster.listMembers().forEach(member -> roster.removePlayer(member, reason));
+    }
+
+    /** Returns the player of the new connection, or null after refusing it. */
     @Nullable
-    Round getRound() {
-        return round;
-    }
-
-    void joinPlayer(GatewayLink link, GatewayMessage.Join join, @Nullable Seat committedSeat) {
-        Player player = players.get(join.playerId());
-        if (player == null) {
-            player = addPlayer(new Seat(join.playerId(), 0, join.sessionHash(), List.of(), false, false));
-            player.replaceSession(join.sessionHash());
-        } else if (player.getSessionHash() != join.sessionHash()) {
-            if (join.welcomed()
-                    || (committedSeat != null
-                            && committedSeat.replacedSessions().contains(join.sessionHash()))) {
-                context.pipeline.runAfterCommit(() -> link.sendMessage(
-                        new PrimaryMessage.Disconnect(join.handle(), DisconnectReason.SESSION_REPLACED)));
-                return;
+    Player joinPlayer(Attachment attachment, GatewayMessage.Join join, @Nullable Seat committedSeat, long now) {
+        Player seated = join.identity().spectator()
+                ? null
+                : roster.findPlayer(join.identity().playerId());
+        DisconnectReason refusal = findJoinRefusal(attachment, join, seated, committedSeat);
+        if (refusal != null) {
+            if (refusal == DisconnectReason.DRAINING && seated != null && !seated.away) {
+                seated.presence.awaitReconnect(now);
+                roster.refreshPresence(seated, now);
             }
-            player.replaceSession(join.sessionHash());
+            pipeline.runAfterCommit(() -> attachment.sendDisconnect(refusal));
+            deactivateIfIdle();
+            return null;
         }
-        Attachment attachment = player.attachConnection(link, join);
-        context.pipeline.runAfterCommit(() -> sendWelcome(attachment, join.lastRuling()));
-        context.pipeline.requestPacedCommit();
-    }
-
-    void removePlayer(Player player) {
-        refreshAwaited(player);
-        players.remove(player.id);
-        deactivateIfIdle();
-    }
-
-    void refreshAwaited(Player player) {
-        if (round != null) {
-            round.refreshAwaited(player);
-        }
-    }
-
-    /** Starts the round of a question that this primary proposed at {@code proposedAt} and that is now committed. */
-    void startRound(Question committed, long proposedAt) {
-        round = new Round(context, this, committed, QuestionAge.createProposed(proposedAt, context.readClock()));
-        round.sendPrompts();
-    }
-
-    /** Completes the previous fan-out, and runs the first step of {@code next}. */
-    void startFanOut(FanOut<?> next) {
-        if (fanOut != null) {
-            fanOut.runStep(Integer.MAX_VALUE);
-        }
-        fanOut = next;
-        if (!runStep()) {
-            context.busyRooms.add(this);
-        }
-    }
-
-    boolean hasFanOut() {
-        return fanOut != null;
-    }
-
-    /** Continues the fan-out or the ranking, and returns whether it is complete. */
-    boolean runStep() {
-        if (fanOut == null) {
-            return round == null || round.continueRanking();
-        }
-        if (fanOut.runStep(context.environment.getStepPlayerCount())) {
-            fanOut = null;
-        }
-        return fanOut == null;
-    }
-
-    /** Ends the round, whose ruling is committed. */
-    void endRound(LateAnswers.WinCondition condition) {
-        round = null;
-        lateAnswers.setWinCondition(condition);
-        deactivateIfIdle();
-    }
-
-    void receiveAnswer(Attachment attachment, GatewayMessage.SubmitAnswer message) {
-        Round collecting = findCollectingRound(message.question());
-        if (collecting != null) {
-            collecting.receiveAnswer(attachment, message);
-        } else {
-            context.pipeline.runAfterCommit(() -> lateAnswers.receiveAnswer(attachment, message));
-        }
-    }
-
-    void receivePass(Attachment attachment, GatewayMessage.SubmitPass message) {
-        Round collecting = findCollectingRound(message.question());
-        if (collecting != null) {
-            collecting.receivePass(attachment.player);
-        }
-        context.pipeline.runAfterCommit(() -> attachment.sendReply(message.submissionId(), null));
-    }
-
-    void receiveExpiry(Attachment attachment, GatewayMessage.ReportExpiry message) {
-        Round collecting = findCollectingRound(message.question());
-        if (collecting != null) {
-            attachment.expiredQuestion = message.expired() ? message.question() : 0;
-            collecting.recordAllowance(message.allowanceMicros());
-            // For an away connection, the wait for a delayed join began when it went away.
-            if (message.expired() && message.silent() && !attachment.away) {
-                attachment.player.awaitDelayedJoin();
+        Player player = roster.seatPlayer(join.identity(), now);
+        if (driver != null && !player.spectator && (seated == null || !join.welcomed())) {
+            driver.recordRejoin(player, now);
+            if (committedSeat == null || committedSeat.sessionHash() != player.sessionHash) {
+                driver.updatePromptWithheld(player);
             }
-            collecting.refreshAwaited(attachment.player);
         }
-    }
-
-    private @Nullable Round findCollectingRound(int question) {
-        return round != null && round.getNumber() == question && !round.isClosed() ? round : null;
-    }
-
-    private Player addPlayer(Seat seat) {
-        Player player = new Player(context, this, seat);
-        players.put(player.id, player);
+        roster.attachConnection(player, attachment, now);
+        pipeline.runAfterCommit(() -> {
+            pendingWelcomes.add(new PendingWelcome(player, attachment));
+            stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
+        });
+        pipeline.requestPacedCommit();
         return player;
     }
 
-    /** Sends the welcome, the last ruling unless the connection has it, and the open question, all in one batch. */
-    private void sendWelcome(Attachment attachment, int knownRuling) {
-        Player player = attachment.player;
-        if (!player.attachments.contains(attachment)) {
+    void receiveMessage(Player player, Attachment attachment, GatewayMessage message, long now) {
+        switch (message) {
+            case GatewayMessage.SubmitAnswer answer -> {
+                RoundDriver collecting = findCollectingRound(answer.question());
+                if (collecting != null) {
+                    collecting.receiveAnswer(player, attachment, answer, now);
+                } else {
+                    pipeline.runAfterCommit(() -> closedQuestions.receiveAnswer(player.id, attachment, answer));
+                }
+            }
+            case GatewayMessage.SubmitPass pass -> {
+                RoundDriver collecting = findCollectingRound(pass.question());
+                if (collecting != null) {
+                    collecting.receivePass(player, now);
+                }
+                pipeline.runAfterCommit(() -> attachment.sendReply(pass.submissionId(), null));
+            }
+            case GatewayMessage.ReportExpiry expiry -> receiveExpiry(player, attachment, expiry, now);
+            case GatewayMessage.ReportAway report -> {
+                player.presence.setAway(attachment, report.away());
+                if (report.away()) {
+                    player.presence.recordSilence(now - report.silenceMicros(), now);
+                }
+                roster.refreshPresence(player, now);
+            }
+            case GatewayMessage.Detach detach -> roster.detachConnection(player, attachment, detach.leaving(), now);
+            case GatewayMessage.Join _ ->
+                throw new IllegalStateException("the stream already has the handle of " + message);
+        }
+    }
+
+    private static @Nullable DisconnectReason findJoinRefusal(
+            Attachment attachment, GatewayMessage.Join join, @Nullable Player seated, @Nullable Seat committedSeat) {
+        long sessionHash = join.identity().sessionHash();
+        if (seated != null
+                && seated.sessionHash != sessionHash
+                && (join.welcomed()
+                        || (committedSeat != null
+                                && committedSeat.replacedSessions().contains(sessionHash)))) {
+            return DisconnectReason.SESSION_REPLACED;
+        }
+        DisconnectReason refusal = attachment.stream.status.joinRefusal();
+        return join.welcomed() || (seated != null && refusal == DisconnectReason.OVERLOADED) ? null : refusal;
+    }
+
+    private void receiveExpiry(Player player, Attachment attachment, GatewayMessage.ReportExpiry expiry, long now) {
+        RoundDriver collecting = findCollectingRound(expiry.question());
+        if (collecting == null) {
+            return;
+        }
+        collecting.round.recordAllowance(expiry.allowanceMicros());
+        player.presence.setExpiredQuestion(attachment, expiry.expired() ? expiry.question() : 0);
+        if (expiry.isSilent()) {
+            player.presence.recordSilence(now - expiry.silenceMicros(), now);
+        } else if (expiry.expired()) {
+            player.presence.recordResponse();
+        }
+        roster.refreshPresence(player, now);
+    }
+
+    private @Nullable RoundDriver findCollectingRound(int question) {
+        return driver != null && driver.number == question && driver.getProposedRanking() == null ? driver : null;
+    }
+
+    /** A ruling's fan-out ends before the next opening starts, and the prompts' fan-out before the round can close. */
+    private void runStep() {
+        int stepCount = environment.getStepPlayerCount();
+        for (int count = Math.ceilDiv(stepCount, WELCOME_COST); count > 0 && !pendingWelcomes.isEmpty(); count--) {
+            PendingWelcome welcome = pendingWelcomes.remove();
+            sendWelcome(welcome.player(), welcome.attachment());
+        }
+        if (fanOut == null && driver != null && !driver.isPrompted() && driver.round.continueOpening(stepCount)) {
+            fanOut = driver.createPromptFanOut();
+        }
+        if (fanOut != null && fanOut.runStep(stepCount)) {
+            fanOut = null;
+        }
+        boolean sending = fanOut != null || (driver != null && !driver.isPrompted());
+        if (sending || !pendingWelcomes.isEmpty()) {
+            stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
+        }
+        if (!sending && driver != null) {
+            long now = clock.readClock();
+            stepTimer.scheduleNoLaterThan(driver.runStep(now));
+            if (driver.getRemainingMicros() > 0) {
+                timeLimitTimer.scheduleNoLaterThan(now + driver.getRemainingMicros());
+            }
+        }
+    }
+
+    /** Sends the welcome, the last ruling and the open question, all in one batch. */
+    private void sendWelcome(Player player, Attachment attachment) {
+        if (attachment.detached) {
             return;
         }
         if (fanOut != null) {
             // The older connections get the message first, as in a fan-out without steps, and this one gets it once.
             fanOut.sendNow(player);
         }
-        player.markWelcomed(attachment);
-        attachment.link.sendMessage(new PrimaryMessage.Welcome(attachment.handle, settings));
-
-        Archive archive = context.state.getArchive();
-        RulingHeader header = context.state.findLastRuling(requireNonNull(context.state.findRoom(id)), player.id);
-        PlayerResult result = (header == null || header.summary().question() <= knownRuling)
-                ? null
-                : archive.findResult(header, player.id);
-        if (header != null && result != null) {
-            SharedRuling ruling =
-                    new SharedRuling(header.summary(), archive.readRanking(header, 0, RulingSummary.TOP_COUNT));
-            attachment.link.appendMessage(new PrimaryMessage.Ruling(
-                    ruling, List.of(new PrimaryMessage.RulingRecipient(attachment.handle, result.toOutcome()))));
-        }
-        if (round != null) {
-            round.resumeConnection(attachment);
+        attachment.welcomed = true;
+        attachment.stream.sendMessage(new PrimaryMessage.Welcome(attachment.handle, roster.settings));
+        closedQuestions.appendLastRuling(player, attachment);
+        if (driver != null) {
+            driver.resumeConnection(player, attachment);
         }
     }
 
+    /** Only a voided question can end during a fan-out. */
+    private void endRound(Ranking ranking, QuestionSettings settings) {
+        if (fanOut != null) {
+            fanOut.runStep(Integer.MAX_VALUE);
+        }
+        driver = null;
+        fanOut = closedQuestions.publishRuling(ranking, settings, roster.listMembers());
+        runStep();
+        deactivateIfIdle();
+    }
+
+    private void onPresenceChanged(Player player) {
+        if (driver != null) {
+            driver.refreshAwaited(player);
+        }
+        deactivateIfIdle();
+    }
+
     private void deactivateIfIdle() {
-        if (players.isEmpty() && round == null) {
-            context.rooms.remove(id);
+        if (driver == null && roster.isEmpty()) {
+            onIdle.run();
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.primary;
 
+import io.fairbuzz.core.link.GatewayPacket;
 import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RefusalReason;
@@ -15,6 +16,14 @@ public interface ReplicaEnvironment {
 
     /** Sends a packet, which may be lost. */
     void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet);
+
+    /** Sends a packet, which may be lost, to the shard's replica on {@code nodeId}. */
+    default void sendToReplica(String nodeId, GatewayPacket packet) {}
+
+    /** Returns a random number that changes whenever {@link #readClock} may have another origin. */
+    default long getClockId() {
+        return 0;
+    }
 
     /** Returns the node that this replica believes to be the leader. */
     @Nullable

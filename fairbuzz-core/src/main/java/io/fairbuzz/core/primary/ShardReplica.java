@@ -7,8 +7,6 @@ import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +20,7 @@ public final class ShardReplica {
     private final ShardState state;
     private final boolean readOnly;
 
-    /** When this replica applied the opening of each room's open question; it yields an underestimate of the age. */
-    private final Map<String, Long> openedAtByRoom = new HashMap<>();
+    private final QuestionAges ages;
 
     private @Nullable Primary primary;
 
@@ -35,13 +32,14 @@ public final class ShardReplica {
         this.environment = environment;
         this.state = state;
         this.readOnly = readOnly;
+        this.ages = new QuestionAges(environment);
     }
 
     /** Applies an entry that was committed in {@code term}. An entry that was decided in another term has no effect.
      * A {@code replayed} entry may be old, so it says nothing of a question's age. */
     public void applyEntry(long term, byte[] bytes, boolean replayed) {
         LogEntry entry = LogEntry.decode(bytes);
-        if (primary != null && primary.getTerm() != term) {
+        if (primary != null && primary.term != term) {
             stopLeading();
         }
         if (entry.term() != term) {
@@ -51,10 +49,8 @@ public final class ShardReplica {
 
         for (LogRecord record : entry.records()) {
             boolean effective = primary == null ? state.applyRecord(record) : primary.applyRecord(record);
-            if (effective && record instanceof LogRecord.OpenQuestion open && !replayed) {
-                openedAtByRoom.put(open.roomId(), now);
-            } else if (effective && record instanceof LogRecord.Ruling ruling) {
-                openedAtByRoom.remove(ruling.roomId());
+            if (effective) {
+                ages.observeRecord(record, replayed, now);
             }
         }
     }
@@ -62,7 +58,7 @@ public final class ShardReplica {
     /** Becomes the primary. Requires that every entry of earlier terms has been applied. */
     public void startLeading(long term) {
         stopLeading();
-        primary = new Primary(new PrimaryContext(environment, state, term, readOnly), openedAtByRoom);
+        primary = new Primary(environment, state, term, readOnly, ages);
     }
 
     /** Discards every uncommitted decision. Gateways replay to the next primary, and hosts retry. */
@@ -75,19 +71,19 @@ public final class ShardReplica {
 
     public void receivePacket(String fromNodeId, long gatewayId, GatewayPacket packet) {
         if (primary != null && packet instanceof GatewayPacket.Probe) {
-            primary.receiveProbe(gatewayId);
+            primary.streams.receiveProbe(gatewayId);
         }
         switch (packet) {
+            case GatewayPacket.ClockReading reading -> ages.receiveReading(fromNodeId, reading);
             case GatewayPacket.Probe _ ->
                 environment.sendPacket(
                         fromNodeId,
                         gatewayId,
-                        new ReplicaPacket.ProbeReply(
-                                primary == null ? 0 : primary.getTerm(), environment.findLeader()));
+                        new ReplicaPacket.ProbeReply(primary == null ? 0 : primary.term, environment.findLeader()));
             case GatewayPacket.Batch batch -> {
                 if (primary == null
-                        || batch.term() != primary.getTerm()
-                        || !primary.receiveBatch(fromNodeId, gatewayId, batch)) {
+                        || batch.term() != primary.term
+                        || !primary.streams.receiveBatch(fromNodeId, gatewayId, batch)) {
                     environment.sendPacket(fromNodeId, gatewayId, new ReplicaPacket.Reset(batch.epoch()));
                 }
             }
@@ -98,7 +94,7 @@ public final class ShardReplica {
      * unless this replica is the primary, which calls {@code reply} once. */
     public boolean submitRequest(HostRequest request, Consumer<HostReply> reply) {
         if (primary != null) {
-            primary.submitRequest(request, reply);
+            primary.hostCommands.submitRequest(request, reply);
         }
         return primary != null;
     }
@@ -106,7 +102,13 @@ public final class ShardReplica {
     /** Runs the due timers, sends the queued messages, proposes the queued records, and returns the microseconds until the next call is due. */
     public long flush() {
         long intervalMicros = primary == null ? Long.MAX_VALUE : primary.flush();
-        return Math.min(intervalMicros, continueArchiveWrites());
+        return Math.min(Math.min(intervalMicros, ages.sendDueReading()), continueArchiveWrites());
+    }
+
+    /** Returns an underestimate of the age of the room's open question, or {@code Durations.UNKNOWN}. */
+    public long getQuestionAgeMicros(String roomId) {
+        long now = environment.readClock();
+        return ages.getAge(roomId, now).getMinMicros(now);
     }
 
     public boolean isLeading() {

@@ -46,13 +46,15 @@ public final class DelayEstimator {
         return Math.clamp(predictDelayMicros(now), settings.minAllowanceMicros(), settings.maxLinkDelayMicros());
     }
 
-    /** Returns the longest delay that the last two round trips can explain. */
-    public long getExplainedDelayMicros() {
-        return Math.max(lastMaxMicros, previousMaxMicros);
+    /** Returns the longer of the last two round trips without pauses, or {@link Long#MAX_VALUE} without a sample. */
+    public long getRecentRoundTripMicros(long now) {
+        return baseMicros == Long.MAX_VALUE
+                ? baseMicros
+                : Math.min(getPeakMicros(now), Math.max(lastMaxMicros, previousMaxMicros));
     }
 
     /** The peak decays toward the base, so that a steady link has a steady prediction. */
-    public long getPeakMicros(long now) {
+    private long getPeakMicros(long now) {
         if (peakMicros <= baseMicros) {
             return peakMicros;
         }

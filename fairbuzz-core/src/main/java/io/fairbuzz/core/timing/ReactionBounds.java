@@ -9,20 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges a reported reaction time against the question's limits and the observed round trip. All limits are inclusive. */
 public final class ReactionBounds {
-    /** Covers the rounding of browser timers. */
-    private static final long TOLERANCE_MICROS = 20_000;
-
-    /** A client's clock may run fast by one part in this many. */
-    private static final long DRIFT_DIVISOR = 1000;
+    /** No eligible answer is held by its client for this much longer than its reaction time. */
+    private static final long MAX_HOLD_EXCESS_MICROS = 1_000_000;
 
     private ReactionBounds() {}
 
-    /** Returns the first violated limit in order of precedence, or null. */
+    /** Returns the first violated limit in order of precedence, or null. {@code rejoinCount} counts the player's joins during the question. */
     public static @Nullable RefusalReason findViolation(
-            long reactionMicros, AnswerEvidence evidence, QuestionSettings question, RoomSettings room) {
+            long reactionMicros,
+            AnswerEvidence evidence,
+            int rejoinCount,
+            QuestionSettings question,
+            RoomSettings room) {
         long maxRoundTripMicros = evidence.maxRoundTripMicros();
         if (maxRoundTripMicros != Durations.UNKNOWN
-                && reactionMicros > maxRoundTripMicros + TOLERANCE_MICROS + maxRoundTripMicros / DRIFT_DIVISOR) {
+                && reactionMicros > maxRoundTripMicros + Timeouts.getTimerToleranceMicros(maxRoundTripMicros)) {
             return RefusalReason.EXCEEDS_ROUND_TRIP;
         }
         if (reactionMicros > question.answerWindowMicros()) {
@@ -31,9 +32,14 @@ public final class ReactionBounds {
         if (reactionMicros < question.minReactionMicros()) {
             return RefusalReason.FALSE_START;
         }
-        if (evidence.minRoundTripMicros() - reactionMicros > room.maxLinkDelayMicros()) {
-            return RefusalReason.EXCESSIVE_DELAY;
-        }
-        return null;
+        long maxDelayMicros = room.maxLinkDelayMicros()
+                + (evidence.reconnected() ? Math.max(1, rejoinCount) * Timeouts.RECONNECT_ALLOWANCE_MICROS : 0);
+        boolean delayedWithoutDoubt =
+                !evidence.failover() && evidence.minRoundTripMicros() - reactionMicros > maxDelayMicros;
+        // After a rejoin, the answer may first have been sent on another connection.
+        boolean disproved = !evidence.reconnected()
+                && evidence.probes() != null
+                && evidence.probes().holdMicros() - reactionMicros > MAX_HOLD_EXCESS_MICROS;
+        return delayedWithoutDoubt || disproved ? RefusalReason.EXCESSIVE_DELAY : null;
     }
 }

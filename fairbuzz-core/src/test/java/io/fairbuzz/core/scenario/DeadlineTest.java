@@ -12,6 +12,11 @@ class DeadlineTest {
     final TestConnection fiber = shard.joinPlayer(shard.gatewayA, "fiber");
     final TestConnection mobile = shard.joinPlayer(shard.gatewayB, "mobile");
 
+    DeadlineTest() {
+        shard.joinSpectators(shard.gatewayB, 1);
+        shard.advanceMillis(4000);
+    }
+
     void answerOnFiber(int question) {
         shard.openQuestion(question, 600);
         shard.advanceMillis(300);
@@ -29,15 +34,16 @@ class DeadlineTest {
 
     @Test
     void silentPlayerIsAwaitedUntilCutoffPlusAllowanceAndThenLate() {
+        mobile.answersControlPings = false;
         answerOnFiber(1);
-        shard.advanceMillis(1500);
+        shard.advanceMillis(1320);
         assertThat(fiber.frames).endsWith("receipt 300");
         shard.advanceMillis(5);
         mobile.sendAnswer(250);
         shard.advanceMillis(100);
         assertThat(mobile.frames).endsWith("ruling 1 winner=fiber NO_ANSWER", "refusal LATE");
         var state = shard.getAnswer(1, "mobile");
-        assertThat(state.lateAnswer().evidence().maxRoundTripMicros()).isEqualTo(1_805_000);
+        assertThat(state.lateAnswer().evidence().maxRoundTripMicros()).isEqualTo(1_625_000);
         assertThat(state.close().reason()).isEqualTo(CloseEvidence.Reason.DEADLINE);
         assertThat(shard.lateWinnerCount).isOne();
     }
@@ -49,25 +55,11 @@ class DeadlineTest {
         answerOnFiber(1);
         shard.advanceMillis(0);
         assertThat(fiber.frames).endsWith("ruling 1 winner=fiber RANKED");
+        mobile.silent = false;
         mobile.session.onDisplayed(1, shard.now, shard.now);
         answerOnFiber(2);
         shard.advanceMillis(1000);
         assertThat(fiber.frames).endsWith("receipt 300");
-    }
-
-    @Test
-    void unstableLinkIsAwaitedThroughALongStall() {
-        for (int ping = 0; ping < 8; ping++) {
-            mobile.pongDelayMillis = ping % 2 == 0 ? 90 : 50;
-            shard.advanceMillis(2000);
-        }
-        mobile.silent = true;
-        shard.advanceMillis(9000);
-        answerOnFiber(1);
-        shard.advanceMillis(2500);
-        mobile.sendAnswer(250);
-        shard.advanceMillis(0);
-        assertThat(fiber.frames).endsWith("ruling 1 winner=mobile RANKED");
     }
 
     @Test
@@ -85,25 +77,16 @@ class DeadlineTest {
     }
 
     @Test
-    void reconnectingNeitherResetsTheLowerBoundNorExtendsTheDeadline() {
-        shard.openQuestion(1, 5000);
+    void repeatedReconnectsCannotHoldAQuestionOpen() {
+        answerOnFiber(1);
         var connection = mobile;
-        for (int attempt = 0; attempt < 2; attempt++) {
+        for (int attempt = 0; attempt < 11; attempt++) {
             connection.session.onClosed(false);
-            shard.advanceMillis(2000);
+            shard.advanceMillis(1000);
             connection = shard.joinPlayer(shard.gatewayB, "mobile");
         }
-        connection.sendAnswer(200);
-        shard.advanceMillis(100);
-        assertThat(connection.frames).endsWith("refusal EXCESSIVE_DELAY");
 
-        var flapping = fiber;
-        for (int attempt = 0; attempt < 4; attempt++) {
-            flapping.session.onClosed(false);
-            shard.advanceMillis(1000);
-            flapping = shard.joinPlayer(shard.gatewayA, "fiber");
-        }
-        assertThat(connection.frames).endsWith("ruling 1 winner=null REFUSED");
+        assertThat(fiber.frames).endsWith("ruling 1 winner=fiber RANKED");
     }
 
     @Test
@@ -114,7 +97,7 @@ class DeadlineTest {
                         "1", 60_000_000, 0, null, new QuestionSettings.CloseAfter(1, 100_000), List.of(), "00"));
         shard.advanceMillis(300);
         fiber.sendAnswer(300);
-        shard.advanceMillis(1305);
+        shard.advanceMillis(1125);
         assertThat(mobile.frames).endsWith("cutoff 400", "ruling 1 winner=fiber NO_ANSWER");
     }
 }

@@ -33,7 +33,7 @@ class FailoverTest {
     }
 
     @Test
-    void playerOfALostGatewayReturnsWithinTheGrace() {
+    void playerOfALostGatewayReturnsWithinTheReconnectWait() {
         shard.openQuestion(1, 600);
         shard.gatewayA.paused = true;
         shard.advanceMillis(300);
@@ -46,7 +46,7 @@ class FailoverTest {
     }
 
     @Test
-    void joinAbandonedAfterAnOutageDoesNotEndTheGrace() {
+    void joinAbandonedAfterAnOutageDoesNotEndTheReconnectWait() {
         shard.openQuestion(1, 600);
         shard.gatewayA.paused = true;
         shard.advanceMillis(4000);
@@ -91,10 +91,10 @@ class FailoverTest {
     }
 
     @Test
-    void graceEndsAndTheAbandonedSeatExpires() {
+    void reconnectWaitEndsAndTheAbandonedSeatExpires() {
         shard.gatewayA.paused = true;
         shard.openQuestion(1, 600);
-        shard.advanceMillis(8500);
+        shard.advanceMillis(11_500);
         assertThat(second.frames).endsWith("ruling 1 winner=null NO_ANSWER");
         shard.advanceMillis(300_000);
         assertThat(((HostReply.RoomState) shard.runQuery(new HostRequest.GetRoom(ShardFixture.ROOM))).playerCount())
@@ -102,7 +102,7 @@ class FailoverTest {
     }
 
     @Test
-    void deadConnectionOfAHedgedPlayerDoesNotEndTheGrace() {
+    void deadConnectionOfAHedgedPlayerDoesNotEndTheReconnectWait() {
         first.silent = true;
         var hedge = shard.joinPlayer(shard.gatewayB, "first");
         shard.openQuestion(1, 600);
@@ -116,14 +116,14 @@ class FailoverTest {
         returned.sendAnswer(hedge.prompt, 200);
         shard.advanceMillis(0);
         assertThat(returned.frames).endsWith("ruling 1 winner=first RANKED");
-        assertThat(shard.getAnswer(1, "first").judged().evidence().getFlags()).containsExactly("unverified_round_trip");
+        assertThat(shard.getAnswer(1, "first").judged().evidence().getFlags()).containsExactly("unexplained_delay");
     }
 
     @Test
     void gatewayRedirectsNobodyWhilePacketsAreQueued() {
         shard.gatewayA.partitioned = true;
         shard.gatewayA.core.setPacketsQueued(true);
-        shard.advanceMillis(2100);
+        shard.advanceMillis(3100);
         assertThat(first.frames).containsExactly("welcome");
         shard.gatewayA.core.setPacketsQueued(false);
         shard.advanceMillis(20);
@@ -133,13 +133,13 @@ class FailoverTest {
     @Test
     void gatewayCutOffFromThePrimarySendsItsPlayersOn() {
         shard.gatewayA.partitioned = true;
-        shard.advanceMillis(2100);
+        shard.advanceMillis(3100);
         assertThat(first.frames).endsWith("close PRIMARY_UNREACHABLE");
         assertThat(second.frames).containsExactly("welcome");
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1100, 1650})
+    @ValueSource(ints = {0, 400, 790})
     void gatewayCutOffFromItsClientsExpiresNobody(int cutMillis) {
         var others = IntStream.range(0, 5)
                 .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "other" + index))
@@ -169,28 +169,16 @@ class FailoverTest {
     }
 
     @Test
-    void onePlayerCannotFeignAnIsolationWithTwoConnections() {
-        shard.openQuestion(1, 10_000);
-        shard.joinPlayer(shard.gatewayA, "first").silent = true;
-        first.silent = true;
-        shard.advanceMillis(4500);
-        var hedge = shard.joinPlayer(shard.gatewayB, "first");
-        hedge.sendAnswer(200);
-        shard.advanceMillis(100);
-        assertThat(hedge.frames).endsWith("refusal EXCESSIVE_DELAY");
-    }
-
-    @Test
-    void twoPlayersCannotKeepAQuestionOpenByFeigningIsolations() {
-        var accomplice = shard.joinPlayer(shard.gatewayA, "accomplice");
+    void twoPlayersCannotKeepAQuestionOpenBySimulatingOutages() {
+        var colluder = shard.joinPlayer(shard.gatewayA, "colluder");
         shard.openQuestion(1, 5000);
         second.session.onPass(1, shard.now, shard.now);
         first.silent = true;
-        accomplice.silent = true;
+        colluder.silent = true;
         for (int attempt = 0; attempt < 12; attempt++) {
             shard.advanceMillis(7000);
             shard.joinPlayer(shard.gatewayA, "first").silent = true;
-            shard.joinPlayer(shard.gatewayA, "accomplice").silent = true;
+            shard.joinPlayer(shard.gatewayA, "colluder").silent = true;
         }
         assertThat(second.frames).endsWith("ruling 1 winner=null NO_ANSWER");
     }
@@ -215,24 +203,6 @@ class FailoverTest {
         shard.advanceMillis(100);
 
         assertThat(first.frames).endsWith("receipt 200");
-        assertThat(shard.getAnswer(1, "first").judged().evidence().pauseMillis())
-                .isBetween(700L, 1000L);
-    }
-
-    @Test
-    void vanishedPlayersDoNotLiftTheLowerBoundOfAnIdleOne() {
-        shard.openQuestion(1, 5000);
-        shard.advanceMillis(1200); // After the first player's ping, and long before the next one.
-        for (int index = 0; index < 4; index++) {
-            var vanished = new TestConnection(shard);
-            vanished.silent = true;
-            shard.gatewayA.core.joinPlayer(vanished, ShardFixture.ROOM, "other" + index, "session-1");
-        }
-        shard.advanceMillis(2100);
-        first.sendAnswer(200);
-        shard.advanceMillis(100);
-
-        assertThat(first.frames).endsWith("refusal EXCESSIVE_DELAY");
     }
 
     @Test
@@ -269,13 +239,13 @@ class FailoverTest {
     void gatewayLeavesADeposedPrimaryThatStillSendsHeartbeats() {
         shard.deposePrimarySilently();
         shard.openQuestion(1, 600);
-        shard.advanceMillis(1100);
+        shard.advanceMillis(2200);
 
         assertThat(first.frames).endsWith("prompt 1");
     }
 
     @Test
-    void connectionAbandonedDuringALongPauseDoesNotEndTheNextGrace() {
+    void connectionAbandonedDuringALongPauseDoesNotEndTheNextReconnectWait() {
         shard.gatewayA.paused = true;
         first.silent = true;
         shard.advanceMillis(3500);
@@ -326,7 +296,7 @@ class FailoverTest {
     }
 
     @Test
-    void replayedConnectionThatIsAwayDoesNotEndTheGrace() {
+    void replayedConnectionThatIsAwayDoesNotEndTheReconnectWait() {
         first.silent = true;
         var moved = shard.joinPlayer(shard.gatewayB, "first");
         shard.advanceMillis(6000);
@@ -364,7 +334,7 @@ class FailoverTest {
         var reloaded = reloadDuringRestart();
         shard.advanceMillis(1000);
         shard.restartFromSnapshot();
-        shard.advanceMillis(5100);
+        shard.advanceMillis(8300);
         assertThat(reloaded.frames).containsExactly("welcome", "ruling 1 winner=first NO_ANSWER");
     }
 

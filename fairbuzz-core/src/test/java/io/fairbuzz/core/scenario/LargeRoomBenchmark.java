@@ -2,24 +2,23 @@ package io.fairbuzz.core.scenario;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
-import io.fairbuzz.core.codec.BinaryReader;
-import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.core.link.AnswerTiming;
 import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.link.GatewayStatus;
 import io.fairbuzz.core.link.PrimaryMessage;
-import io.fairbuzz.core.link.PromptAge;
 import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.link.SessionIdentity;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.Answer;
+import io.fairbuzz.core.model.ProbeEvidence;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.timing.AnswerTiming;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -52,15 +51,14 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
         var random = new Random(1);
         var handles = new ArrayList<>(IntStream.range(0, PLAYER_COUNT).boxed().toList());
         handles.forEach(handle -> sendMessage(new GatewayMessage.Join(
-                handle, ShardFixture.ROOM, "player-" + handle, 1, false, false, 0, PromptAge.NONE)));
+                handle, new SessionIdentity(ShardFixture.ROOM, "player-" + handle, 1, false), false, false, 0)));
         for (int question = 1; question <= 8; question++) {
             longestStepNanos = 0;
             submitRequest(new HostRequest.OpenQuestion(
                     ShardFixture.ROOM, question, new QuestionSettings("1", 5_000_000, 0, null, null, List.of(), "00")));
             long openNanos = longestStepNanos;
             Collections.shuffle(handles, random);
-            var timing = AnswerTiming.read(new BinaryReader(
-                    Arrays.copyOf(new BinaryWriter().writeNumber(5_000_000).toByteArray(), 32)));
+            var timing = new AnswerTiming(5_000_000, 0, 0, 0, 0, ProbeEvidence.NONE, false, false);
             long answersStartedAt = System.nanoTime();
             long closedAt = 0;
             rulingCount = 0;
@@ -88,7 +86,10 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
 
     private void sendMessage(GatewayMessage message) {
         int gateway = message.handle() % GATEWAY_COUNT;
-        replica.receivePacket("n1", gateway, new GatewayPacket.Batch(1, 1, sequences[gateway]++, List.of(message)));
+        replica.receivePacket(
+                "n1",
+                gateway,
+                new GatewayPacket.Batch(1, 1, sequences[gateway]++, GatewayStatus.IDLE, List.of(message)));
         runUntilIdle();
     }
 
@@ -123,6 +124,14 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
                 rulingCount += ruling.recipients().size();
             }
         }
+    }
+
+    @Override
+    public void sendToReplica(String nodeId, GatewayPacket packet) {}
+
+    @Override
+    public long getClockId() {
+        return 0;
     }
 
     @Override

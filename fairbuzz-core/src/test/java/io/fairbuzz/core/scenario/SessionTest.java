@@ -58,7 +58,7 @@ class SessionTest {
     }
 
     @Test
-    void disconnectAtTheEndOfAGraceStartsANewWait() {
+    void disconnectAtTheEndOfAReconnectWaitStartsANewWait() {
         shard.joinPlayer(shard.gatewayB, "player");
         shard.gatewayB.paused = true;
         shard.failOver();
@@ -75,7 +75,7 @@ class SessionTest {
         shard.openQuestion(1, 600);
         original.session.onClosed(false);
         for (int step = 0; step < 50; step++) {
-            shard.gatewayB.core.reportOverload();
+            shard.gatewayB.core.reportDelayedJoins();
             shard.advanceMillis(100);
         }
         var returned = shard.joinPlayer(shard.gatewayB, "player");
@@ -89,11 +89,24 @@ class SessionTest {
         var other = shard.joinPlayer(shard.gatewayA, "other");
         original.silent = true;
         other.silent = true;
-        shard.advanceMillis(6000);
+        shard.advanceMillis(12_500);
         assertThat(original.frames).endsWith("close IDLE_TIMEOUT");
         shard.openQuestion(1, 600);
         shard.advanceMillis(500);
         assertThat(shard.joinPlayer(shard.gatewayB, "player").frames).containsExactly("welcome", "prompt 1");
+    }
+
+    @Test
+    void spectatorGetsPromptsAndRulingsButIsNotAwaited() {
+        var spectator = shard.joinSpectators(shard.gatewayB, 1).getFirst();
+        shard.openQuestion(1, 60_000);
+        shard.advanceMillis(300);
+        spectator.sendAnswer(200);
+        original.sendAnswer(300);
+        shard.advanceMillis(0);
+
+        assertThat(spectator.frames)
+                .containsExactly("welcome", "prompt 1", "refusal NOT_ELIGIBLE", "ruling 1 winner=player NO_ANSWER");
     }
 
     @Test

@@ -4,7 +4,6 @@ import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.gateway.Gateway;
-import io.fairbuzz.core.gateway.IsolationDetector;
 import io.fairbuzz.core.gateway.ShardNetwork;
 import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.host.HostQueries;
@@ -17,7 +16,9 @@ import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.timing.SilenceMonitor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -41,6 +42,7 @@ final class ShardFixture implements ReplicaEnvironment {
     private final Archive archive = new Archive(new MemoryStore());
     private ShardReplica replica = new ShardReplica(this, new ShardState(archive), false);
     private long term = 1;
+    private long clockId;
     private String leader = "n1";
 
     /** A former primary that has not noticed the new term, or null. */
@@ -53,12 +55,13 @@ final class ShardFixture implements ReplicaEnvironment {
         final Gateway core;
         final Queue<Runnable> inbox = new ArrayDeque<>();
         boolean paused;
+        boolean promptsHeld;
         boolean partitioned;
         boolean inboundBlocked;
 
         TestGateway(long id) {
             this.id = id;
-            core = new Gateway(id, () -> now, new StampSigner(List.of(new byte[32])), this, new IsolationDetector());
+            core = new Gateway(id, () -> now, new StampSigner(List.of(new byte[32])), this, new SilenceMonitor());
         }
 
         @Override
@@ -79,6 +82,7 @@ final class ShardFixture implements ReplicaEnvironment {
                 inbox.remove().run();
             }
             if (!paused) {
+                while (!promptsHeld && core.sendQueuedPrompts()) {}
                 core.tick(now, false);
             }
         }
@@ -88,7 +92,7 @@ final class ShardFixture implements ReplicaEnvironment {
         gatewayA = new TestGateway(1);
         gatewayB = new TestGateway(2);
         replica.startLeading(term);
-        submitRequest(new HostRequest.CreateRoom(ROOM, new RoomSettings(1_200_000, 3_000_000)));
+        submitRequest(new HostRequest.CreateRoom(ROOM, new RoomSettings(1_000_000, 3_000_000)));
         advanceMillis(500);
     }
 
@@ -101,6 +105,18 @@ final class ShardFixture implements ReplicaEnvironment {
         connection.session = gateway.core.joinPlayer(connection, ROOM, playerId, sessionId);
         advanceMillis(5);
         return connection;
+    }
+
+    /** Adds connections that no question awaits, and with which the gateway can compare a silent one. */
+    List<TestConnection> joinSpectators(TestGateway gateway, int count) {
+        var connections = new ArrayList<TestConnection>();
+        for (int index = 0; index < count; index++) {
+            var connection = new TestConnection(this);
+            connection.session = gateway.core.joinSpectator(connection, ROOM, "spectator" + index);
+            connections.add(connection);
+            advanceMillis(5);
+        }
+        return connections;
     }
 
     CompletableFuture<HostReply> openQuestion(int question, long windowMillis) {
@@ -137,6 +153,7 @@ final class ShardFixture implements ReplicaEnvironment {
     }
 
     void restartFromSnapshot() {
+        clockId++;
         replica.getState().saveLiveState();
         replica = new ShardReplica(this, new ShardState(archive), false);
         failOver();
@@ -204,6 +221,17 @@ final class ShardFixture implements ReplicaEnvironment {
             var decoded = ReplicaPacket.read(new BinaryReader(packet.encode()));
             gateway.inbox.add(() -> gateway.core.receivePacket(fromNodeId, 0, decoded));
         }
+    }
+
+    @Override
+    public void sendToReplica(String nodeId, GatewayPacket packet) {
+        var decoded = GatewayPacket.read(new BinaryReader(packet.encode()));
+        packets.add(() -> replica.receivePacket(leader, 0, decoded));
+    }
+
+    @Override
+    public long getClockId() {
+        return clockId;
     }
 
     @Override

@@ -19,6 +19,10 @@ class StepTest {
         shard.advanceMillis(50);
         shard.stepPlayerCount = 1;
         shard.openQuestion(1, 5000);
+        // 6 flushes run in each call, and the opening takes 100.
+        for (int count = 0; count < 17; count++) {
+            shard.advanceMillis(0);
+        }
         assertThat(players.getLast().frames).containsExactly("welcome");
     }
 
@@ -50,7 +54,7 @@ class StepTest {
         shard.advanceMillis(5);
         assertThat(players.getLast().frames).endsWith("prompt 1");
         shard.openQuestion(2, 5000);
-        shard.advanceMillis(200);
+        shard.advanceMillis(300);
         assertThat(players)
                 .allSatisfy(player -> assertThat(player.frames)
                         .containsExactly("welcome", "prompt 1", "ruling 1 winner=null NO_ANSWER", "prompt 2"));

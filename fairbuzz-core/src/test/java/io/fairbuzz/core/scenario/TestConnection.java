@@ -18,7 +18,12 @@ final class TestConnection implements PlayerConnection {
     long elapsedMicros;
     int pingCount;
     long pongDelayMillis;
+    /** Delays the text pong only, as a page script can. */
+    long scriptDelayMillis;
+
+    boolean answersControlPings = true;
     boolean silent;
+    SharedRuling ruling;
 
     private final ShardFixture fixture;
 
@@ -41,16 +46,26 @@ final class TestConnection implements PlayerConnection {
     }
 
     @Override
-    public void sendPing(int id, int nextMillis) {
+    public void sendPing(int id, int nextMillis, boolean withControlPing) {
         pingCount++;
         if (!silent) {
-            fixture.runAfter(pongDelayMillis, () -> session.onPong(id, fixture.now, fixture.now));
+            fixture.runAfter(pongDelayMillis, () -> {
+                if (withControlPing && answersControlPings) {
+                    session.onControlPong(id, fixture.now, fixture.now);
+                }
+                fixture.runAfter(scriptDelayMillis, () -> session.onPong(id, fixture.now, fixture.now));
+            });
         }
     }
 
     @Override
     public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
         this.prompt = prompt;
+        if (!silent) {
+            fixture.runAfter(
+                    pongDelayMillis + scriptDelayMillis,
+                    () -> session.onDisplayed(prompt.question(), fixture.now, fixture.now));
+        }
         this.elapsedMicros = elapsedMicros;
         frames.add("prompt " + prompt.question());
     }
@@ -72,6 +87,7 @@ final class TestConnection implements PlayerConnection {
 
     @Override
     public void sendRuling(SharedRuling ruling, PlayerOutcome outcome) {
+        this.ruling = ruling;
         frames.add("ruling " + ruling.summary().question() + " winner="
                 + ruling.summary().winner() + " " + outcome.getStatus());
     }

@@ -36,7 +36,6 @@ class DelayEstimatorTest {
         estimator.addSample(0, 75_000, 90_000);
         estimator.addSample(0, -120_000, 280_000);
         assertThat(estimator.predictDelayMicros(0)).isEqualTo(170_000);
-        assertThat(estimator.getExplainedDelayMicros()).isEqualTo(280_000);
     }
 
     @Test

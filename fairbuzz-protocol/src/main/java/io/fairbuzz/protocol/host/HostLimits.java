@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 /** Limits and defaults of the host API. Every range is inclusive. */
 public final class HostLimits {
     public static final int MAX_BODY_BYTES = 1 << 20;
-    public static final int DEFAULT_MIN_ALLOWANCE_MS = 1_200;
+    public static final int DEFAULT_MIN_ALLOWANCE_MS = 1_000;
     public static final int DEFAULT_MAX_LINK_DELAY_MS = 3_000;
     public static final int MAX_LINK_DELAY_MS = 30_000;
     public static final int MAX_TOKEN_COUNT = 1_000;

@@ -7,6 +7,8 @@ package io.fairbuzz.server.gateway;
  * rulings that end the overload. The slice therefore grows with the backlog's age.
  */
 final class Backlog {
+    static final long MAX_LAG_MICROS = 250_000;
+
     private static final long MIN_SLICE_MICROS = 1_000;
     private static final long MAX_SLICE_MICROS = 100_000;
 
@@ -28,6 +30,11 @@ final class Backlog {
 
     long getSliceMicros(long nowMicros) {
         return Math.clamp(getAgeMicros(nowMicros) - SLICE_GROWTH_DELAY_MICROS, MIN_SLICE_MICROS, MAX_SLICE_MICROS);
+    }
+
+    /** Returns whether further prompts would delay the answers and rulings of the questions that are open. */
+    boolean isBehind(long nowMicros) {
+        return getAgeMicros(nowMicros) > MAX_LAG_MICROS;
     }
 
     boolean isOverloaded(long nowMicros) {

@@ -1,6 +1,6 @@
 package io.fairbuzz.server.gateway;
 
-import io.fairbuzz.core.gateway.IsolationDetector;
+import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.shard.LinkRouter;
 import io.micrometer.core.instrument.FunctionTimer;
@@ -29,9 +29,9 @@ public final class ClientPort implements AutoCloseable {
             ClientPortOptions options, LinkRouter router, ClientSecurity security, EndpointProvider endpoints)
             throws IOException {
         List<GatewayDriver> drivers = new CopyOnWriteArrayList<>();
-        IsolationDetector isolation = new IsolationDetector();
+        SilenceMonitor silenceMonitor = new SilenceMonitor();
         SocketServer server = new SocketServer(options, HANDSHAKE_TIMEOUT, Epoll.isAvailable(), loop -> {
-            GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, isolation);
+            GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, silenceMonitor);
             drivers.add(driver);
             return driver;
         });
@@ -57,7 +57,7 @@ public final class ClientPort implements AutoCloseable {
         return server.getPlayerConnectionCount();
     }
 
-    /** While {@code draining}, players get new endpoints and close code 4002 between questions. Joins still succeed. */
+    /** While {@code draining}, players are moved to other nodes, and joins are refused with close code 4002. */
     public void setDraining(boolean draining) {
         drivers.forEach(driver -> driver.setDraining(draining));
     }

@@ -1,9 +1,9 @@
 package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.core.gateway.Gateway;
-import io.fairbuzz.core.gateway.IsolationDetector;
 import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.server.auth.ClientSecurity;
@@ -21,18 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Feeds one event loop's {@link Gateway} with joins, packets and time. Methods run on that loop unless they say otherwise. */
 final class GatewayDriver implements PlayerService {
-    static final String DRAINING_REASON = "this node is draining";
 
     /** A packet beyond this count is dropped; the core detects the gap and replays. */
     private static final int INBOX_CAPACITY = 65_536;
 
-    /** A tick visits every link and open room, so a busy loop does not tick in every iteration. */
-    private static final long MIN_TICK_INTERVAL_MICROS = 2_000;
-
     /** Pings are postponed for this long after the last packet with content. */
     private static final long BUSY_MICROS = 20_000;
 
-    private static final int MAX_REDIRECTS_PER_TICK = 4;
+    // A draining loop moves 1,000 players a second, so that their joins do not reach the other nodes as one burst.
+    private static final long MOVE_INTERVAL_MICROS = 100_000;
+    private static final int MAX_MOVE_COUNT = 100;
+
+    private static final long PROMPT_SLICE_MICROS = 1_000;
 
     private record InboundPacket(String fromNodeId, int shard, ReplicaPacket packet) {}
 
@@ -45,10 +45,10 @@ final class GatewayDriver implements PlayerService {
     private final EndpointProvider endpoints;
     private final Gateway gateway;
     private final BurstThrottle burstThrottle;
-    private long tickedAtMicros = GatewayEventLoop.getNowMicros() - MIN_TICK_INTERVAL_MICROS;
+    private long tickedAtMicros = GatewayEventLoop.getNowMicros() - Gateway.MIN_TICK_MICROS;
     private long busyUntilMicros = tickedAtMicros;
-    private long tickIntervalMicros;
-    private volatile boolean draining;
+    private long nextMoveMicros = tickedAtMicros;
+    private boolean draining;
     private volatile long pauseCount;
     private volatile long pausedMicros;
 
@@ -57,7 +57,7 @@ final class GatewayDriver implements PlayerService {
             LinkRouter router,
             ClientSecurity security,
             EndpointProvider endpoints,
-            IsolationDetector isolation) {
+            SilenceMonitor silenceMonitor) {
         this.loop = loop;
         this.security = security;
         this.endpoints = endpoints;
@@ -68,7 +68,7 @@ final class GatewayDriver implements PlayerService {
                 GatewayEventLoop::getNowMicros,
                 new StampSigner(List.of(security.getStampKey())),
                 router.registerGateway(gatewayId, this::enqueuePacket),
-                isolation);
+                silenceMonitor);
     }
 
     @Override
@@ -79,7 +79,8 @@ final class GatewayDriver implements PlayerService {
             return null;
         }
 
-        JoinedPlayer player = new JoinedPlayer(this, gateway, channel, identity, join.sessionId());
+        JoinedPlayer player =
+                new JoinedPlayer(gateway, channel, identity, join.sessionId(), endpoints, prefixCache, players::remove);
         players.add(player);
         return player;
     }
@@ -88,45 +89,28 @@ final class GatewayDriver implements PlayerService {
     public long advanceTime(long nowMicros, long drainedUntilMicros) {
         deliverPackets(nowMicros);
         inboxBacklog.recordTurn(!inbox.isEmpty(), nowMicros);
-        if (loop.getWriteScheduler().hasBacklog() || !inbox.isEmpty()) {
+        boolean promptsReady = sendPrompts(drainedUntilMicros);
+        if (loop.getWriteScheduler().hasBacklog() || !inbox.isEmpty() || promptsReady) {
             busyUntilMicros = nowMicros + BUSY_MICROS;
             burstThrottle.recordBacklog(System.nanoTime());
         }
-        if (nowMicros - tickedAtMicros >= MIN_TICK_INTERVAL_MICROS) {
-            if (loop.isSaturated() || inboxBacklog.isOverloaded(nowMicros)) {
-                gateway.creditSaturation(nowMicros - tickedAtMicros);
-            }
-            tickedAtMicros = nowMicros;
-            if (loop.isOverloaded(nowMicros) || inboxBacklog.isOverloaded(nowMicros)) {
-                gateway.reportOverload();
-            }
-            gateway.setPacketsQueued(!inbox.isEmpty());
-            tickIntervalMicros = gateway.tick(drainedUntilMicros, nowMicros < busyUntilMicros);
-            pauseCount = gateway.getPauseCount();
-            pausedMicros = gateway.getPausedMicros();
-            if (draining) {
-                redirectPlayers();
-            }
+        long intervalMicros = tickedAtMicros + Gateway.MIN_TICK_MICROS - nowMicros;
+        if (intervalMicros <= 0) {
+            intervalMicros = runTick(nowMicros, drainedUntilMicros);
         }
         gateway.flush();
-        return inbox.isEmpty() ? tickIntervalMicros : 0;
-    }
-
-    void removePlayer(JoinedPlayer player) {
-        players.remove(player);
-    }
-
-    FramePrefixCache getPrefixCache() {
-        return prefixCache;
-    }
-
-    List<String> getEndpoints(PlayerIdentity identity) {
-        return endpoints.getEndpoints(identity.roomId(), identity.playerId());
+        return inbox.isEmpty() && !promptsReady ? intervalMicros : 0;
     }
 
     /** Any thread. */
     void setDraining(boolean draining) {
-        this.draining = draining;
+        loop.executeUnlessStopped(() -> {
+            if (this.draining && !draining) {
+                players.forEach(JoinedPlayer::cancelMove);
+            }
+            this.draining = draining;
+            gateway.setDraining(draining);
+        });
     }
 
     /** Any thread. */
@@ -151,7 +135,45 @@ final class GatewayDriver implements PlayerService {
         }
     }
 
-    /** Packets write prompts synchronously, so they yield to socket reads after a time slice. */
+    private long runTick(long nowMicros, long drainedUntilMicros) {
+        // An inbox that drops packets has been overloaded for long.
+        boolean inboxOverloaded = inboxBacklog.isOverloaded(nowMicros);
+        if (loop.isSaturated() || inboxOverloaded) {
+            gateway.reportDisturbance(nowMicros - tickedAtMicros);
+        }
+        if (loop.isOverloaded(nowMicros) || inboxOverloaded) {
+            gateway.reportDelayedJoins();
+        }
+        tickedAtMicros = nowMicros;
+
+        gateway.setPacketsQueued(!inbox.isEmpty());
+        if (draining && nowMicros >= nextMoveMicros) {
+            nextMoveMicros = nowMicros + MOVE_INTERVAL_MICROS;
+            movePlayers(nowMicros);
+        }
+        long intervalMicros = gateway.tick(drainedUntilMicros, nowMicros < busyUntilMicros);
+        pauseCount = gateway.getPauseCount();
+        pausedMicros = gateway.getPausedMicros();
+        return intervalMicros;
+    }
+
+    /** Writes prompts for one time slice, unless reads, packets or writes are behind. Returns whether more may be ready. */
+    private boolean sendPrompts(long drainedUntilMicros) {
+        long startMicros = GatewayEventLoop.getNowMicros();
+        if (startMicros - drainedUntilMicros > Backlog.MAX_LAG_MICROS
+                || inboxBacklog.isBehind(startMicros)
+                || loop.getWriteScheduler().isBehind(startMicros)) {
+            return false;
+        }
+        while (gateway.sendQueuedPrompts()) {
+            if (GatewayEventLoop.getNowMicros() - startMicros >= PROMPT_SLICE_MICROS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Packets write welcomes synchronously, so they yield to socket reads after a time slice. */
     private void deliverPackets(long startMicros) {
         long sliceMicros = inboxBacklog.getSliceMicros(startMicros);
         for (InboundPacket inbound = inbox.poll(); inbound != null; inbound = inbox.poll()) {
@@ -166,14 +188,11 @@ final class GatewayDriver implements PlayerService {
         }
     }
 
-    /** Redirects a few players at a time, so that their joins do not reach the other nodes as one burst. */
-    private void redirectPlayers() {
-        int redirectCount = 0;
+    private void movePlayers(long nowMicros) {
+        int movedCount = 0;
         for (Iterator<JoinedPlayer> candidates = players.iterator();
-                candidates.hasNext() && redirectCount < MAX_REDIRECTS_PER_TICK; ) {
-            if (candidates.next().tryRedirect()) {
-                redirectCount++;
-            }
+                candidates.hasNext() && movedCount < MAX_MOVE_COUNT; ) {
+            movedCount += candidates.next().continueMove(nowMicros) ? 1 : 0;
         }
     }
 }

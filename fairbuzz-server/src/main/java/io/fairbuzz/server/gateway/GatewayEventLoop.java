@@ -34,6 +34,7 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     private static final long EVENT_BUCKET_THRESHOLD_MICROS = 100_000;
 
+    private static final long TICK_TOLERANCE_MICROS = 1_000;
     private static final long JOIN_SLICE_MICROS = 1_000;
 
     /** A join backlog is an overload after this long, and a refused connection for this long. */
@@ -51,7 +52,7 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     private @Nullable PlayerService service;
     private @Nullable Future<?> tick;
-    private long tickIntervalMicros;
+    private long tickAtMicros = Long.MIN_VALUE;
     private long joinBacklogSinceMicros;
 
     /** A leaky bucket of socket events, as the time at which it will be empty. */
@@ -148,8 +149,8 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
                 pendingJoins.removeFirst().run();
             }
             long intervalMicros = service == null ? 0 : service.advanceTime(getNowMicros(), drainedUntilMicros);
-            if (intervalMicros > 0 && intervalMicros != tickIntervalMicros && !isShuttingDown()) {
-                restartTick(intervalMicros);
+            if (intervalMicros > 0 && !isShuttingDown()) {
+                scheduleTick(intervalMicros);
             }
             // A write may notify the service, which needs another iteration to act on it.
             boolean hasWritten = writeScheduler.writeSlice();
@@ -179,12 +180,15 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
         return eventBucketEmptyMicros > getNowMicros() + EVENT_BUCKET_THRESHOLD_MICROS;
     }
 
-    /** A blocked poll cannot be told from a pause, so the interval is also the resolution of arrival times. */
-    private void restartTick(long intervalMicros) {
-        if (tick != null) {
-            tick.cancel(false);
+    /** Wakes this loop within {@code intervalMicros}. */
+    private void scheduleTick(long intervalMicros) {
+        long nowMicros = getNowMicros();
+        if (tickAtMicros <= nowMicros || tickAtMicros > nowMicros + intervalMicros + TICK_TOLERANCE_MICROS) {
+            if (tick != null) {
+                tick.cancel(false);
+            }
+            tickAtMicros = nowMicros + intervalMicros;
+            tick = schedule(() -> {}, intervalMicros, TimeUnit.MICROSECONDS);
         }
-        tickIntervalMicros = intervalMicros;
-        tick = scheduleWithFixedDelay(() -> {}, intervalMicros, intervalMicros, TimeUnit.MICROSECONDS);
     }
 }

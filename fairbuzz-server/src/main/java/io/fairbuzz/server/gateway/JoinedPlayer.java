@@ -9,25 +9,31 @@ import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import io.fairbuzz.server.auth.PlayerIdentity;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Translates between one connection's wire messages and its session in the core. */
 final class JoinedPlayer implements PlayerListener, PlayerConnection {
     private static final Map<Enum<?>, String> WIRE_NAMES = new ConcurrentHashMap<>();
 
-    /** Lets the open prompt and a resent answer follow the welcome before a draining node redirects the player. */
-    private static final long MIN_CONNECTION_MICROS = 2_000_000;
+    /** A client that ignores {@code move} is closed between two questions, or after this long. */
+    private static final long MAX_MOVE_MICROS = 15_000_000;
 
     /** Counts from the answer's earliest arrival, and leaves a margin to the 500 ms in which it is owed a frame. */
     private static final long MAX_RECEIPT_DELAY_MICROS = 400_000;
 
-    private final GatewayDriver driver;
+    private final EndpointProvider endpoints;
+    private final FramePrefixCache prefixCache;
+    private final Consumer<JoinedPlayer> onClosed;
     private final PlayerChannel channel;
     private final PlayerIdentity identity;
     private final PlayerSession session;
@@ -38,27 +44,58 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
     /** The deadline for the oldest answer since the last verdict, or {@code Long.MIN_VALUE}. */
     private long receiptDeadlineMicros = Long.MIN_VALUE;
 
-    private long earliestRedirectMicros = Long.MAX_VALUE;
+    private boolean welcomed;
+    private @Nullable String ownUrl;
+    private long moveSentMicros = Timeouts.NEVER;
 
     JoinedPlayer(
-            GatewayDriver driver, Gateway gateway, PlayerChannel channel, PlayerIdentity identity, String sessionId) {
-        this.driver = driver;
+            Gateway gateway,
+            PlayerChannel channel,
+            PlayerIdentity identity,
+            String sessionId,
+            EndpointProvider endpoints,
+            FramePrefixCache prefixCache,
+            Consumer<JoinedPlayer> onClosed) {
+        this.endpoints = endpoints;
+        this.prefixCache = prefixCache;
+        this.onClosed = onClosed;
         this.channel = channel;
         this.identity = identity;
         this.session = gateway.joinPlayer(this, identity.roomId(), identity.playerId(), sessionId);
     }
 
-    /**
-     * Sends the player to the next endpoint unless a question is open, and returns whether it did. A second welcome
-     * replaces the client's endpoints, all of which may be draining too.
-     */
-    boolean tryRedirect() {
-        if (openQuestion != 0 || GatewayEventLoop.getNowMicros() < earliestRedirectMicros) {
+    /** Asks the client to join another node, or closes a connection that has not done so. Returns whether it did either. */
+    boolean continueMove(long nowMicros) {
+        if (!welcomed) {
             return false;
         }
+        if (moveSentMicros == Timeouts.NEVER) {
+            List<String> otherUrls = endpoints.getEndpoints(identity.roomId(), identity.playerId()).stream()
+                    .filter(url -> !url.equals(ownUrl))
+                    .toList();
+            if (!otherUrls.isEmpty()) {
+                moveSentMicros = nowMicros;
+                channel.sendMessage(new ServerMessage.Move(otherUrls));
+            }
+            return true;
+        }
+        if (nowMicros - moveSentMicros < (openQuestion == 0 ? Timeouts.RECONNECT_ALLOWANCE_MICROS : MAX_MOVE_MICROS)) {
+            return false;
+        }
+        // A client of release 0.1.0 takes its endpoints, all of which may be draining too, only from a welcome.
         sendWelcome();
-        channel.close(CloseCodes.TRY_NEXT_ENDPOINT, GatewayDriver.DRAINING_REASON);
+        close(DisconnectReason.DRAINING);
         return true;
+    }
+
+    /** Lets a later drain start the move again. */
+    void cancelMove() {
+        moveSentMicros = Timeouts.NEVER;
+    }
+
+    @Override
+    public void onControlPong(int id, long earliestMicros, long latestMicros) {
+        session.onControlPong(id, earliestMicros, latestMicros);
     }
 
     @Override
@@ -86,19 +123,25 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
 
     @Override
     public void onClose(boolean normalClosure) {
-        driver.removePlayer(this);
+        onClosed.accept(this);
         session.onClosed(normalClosure);
     }
 
     @Override
     public void sendWelcome() {
-        earliestRedirectMicros = GatewayEventLoop.getNowMicros() + MIN_CONNECTION_MICROS;
-        channel.sendMessage(
-                new ServerMessage.Welcome(identity.roomId(), identity.playerId(), driver.getEndpoints(identity)));
+        List<String> urls = endpoints.getEndpoints(identity.roomId(), identity.playerId());
+        if (!welcomed && !urls.isEmpty()) {
+            ownUrl = urls.getFirst();
+        }
+        welcomed = true;
+        channel.sendMessage(new ServerMessage.Welcome(identity.roomId(), identity.playerId(), urls));
     }
 
     @Override
-    public void sendPing(int id, int nextMillis) {
+    public void sendPing(int id, int nextMillis, boolean withControlPing) {
+        if (withControlPing) {
+            channel.sendFrame(new OutboundFrame.ControlPing(id));
+        }
         channel.writeFrame(new OutboundFrame.Message(new ServerMessage.Ping(id, nextMillis)));
     }
 
@@ -106,7 +149,7 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
     public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
         openQuestion = eligible ? prompt.question() : 0;
         channel.writeFrame(new OutboundFrame.Prompt(
-                driver.getPrefixCache().getPromptPrefix(prompt),
+                prefixCache.getPromptPrefix(prompt),
                 prompt.stamp(),
                 elapsedMicros == Durations.UNKNOWN ? 0 : Math.max(1, elapsedMicros),
                 eligible));
@@ -139,14 +182,15 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
                 outcome.rank() > 0 ? outcome.rank() : null,
                 outcome.reactionMicros() == Durations.UNKNOWN ? null : outcome.reactionMicros(),
                 outcome.refusal() == null ? null : getWireName(outcome.refusal()));
-        channel.sendFrame(new OutboundFrame.Ruling(driver.getPrefixCache().getRulingPrefix(ruling), you));
+        channel.sendFrame(new OutboundFrame.Ruling(prefixCache.getRulingPrefix(ruling), you));
     }
 
     @Override
     public void close(DisconnectReason reason) {
         int code = switch (reason) {
-            case UNKNOWN_ROOM -> CloseCodes.INVALID_TOKEN;
-            case PRIMARY_UNREACHABLE, IDLE_TIMEOUT, TOO_MANY_CONNECTIONS -> CloseCodes.TRY_NEXT_ENDPOINT;
+            case UNKNOWN_ROOM, BANNED, REMOVED, ROOM_CLOSED -> CloseCodes.INVALID_TOKEN;
+            case PRIMARY_UNREACHABLE, IDLE_TIMEOUT, TOO_MANY_CONNECTIONS, DRAINING, OVERLOADED ->
+                CloseCodes.TRY_NEXT_ENDPOINT;
             case SESSION_REPLACED -> CloseCodes.REPLACED;
             case TOO_MANY_ANSWERS -> CloseCodes.POLICY_VIOLATION;
         };

@@ -38,6 +38,19 @@ sealed interface OutboundFrame {
         }
     }
 
+    /** A WebSocket ping control frame, whose payload is {@code id} in 4 bytes. */
+    record ControlPing(int id) implements OutboundFrame {
+        @Override
+        public void appendPayload(JsonBuffer output) {
+            output.appendRaw(ByteBuffer.allocate(Integer.BYTES).putInt(id).array());
+        }
+
+        @Override
+        public int getOpcode() {
+            return FrameHeader.PING;
+        }
+    }
+
     /** The reply to a WebSocket ping control frame. */
     @SuppressWarnings("ArrayRecordComponent") // The payload is never modified.
     record ControlPong(byte[] payload) implements OutboundFrame {

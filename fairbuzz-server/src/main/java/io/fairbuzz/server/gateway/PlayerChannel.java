@@ -16,6 +16,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -172,6 +173,8 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter implements FrameR
     public void onControlFrame(int opcode, byte[] payload) {
         if (opcode == FrameHeader.PING) {
             sendFrame(new OutboundFrame.ControlPong(payload));
+        } else if (opcode == FrameHeader.PONG && listener != null && payload.length == Integer.BYTES) {
+            listener.onControlPong(ByteBuffer.wrap(payload).getInt(), earliestMicros, latestMicros);
         } else if (opcode == FrameHeader.CLOSE) {
             boolean normalClosure =
                     payload.length >= Short.BYTES && FrameHeader.readUnsignedShort(payload, 0) == CloseCodes.NORMAL;

@@ -7,6 +7,9 @@ interface PlayerListener {
     /** Handles a message other than {@code join} that arrived from {@code earliestMicros} to {@code latestMicros}. */
     void onMessage(ClientMessage message, long earliestMicros, long latestMicros);
 
+    /** Handles the pong of the control ping {@code id}. */
+    default void onControlPong(int id, long earliestMicros, long latestMicros) {}
+
     /** The last call. {@code normalClosure} is true if the client sent close code 1000. */
     void onClose(boolean normalClosure);
 }

@@ -48,6 +48,10 @@ final class WriteScheduler {
         return !urgentWriters.isEmpty() || !deferredWrites.isEmpty();
     }
 
+    boolean isBehind(long nowMicros) {
+        return dueWrites.isBehind(nowMicros);
+    }
+
     /** Writes until no write is due or the time slice ends. Returns whether it wrote. */
     boolean writeSlice() {
         long startMicros = GatewayEventLoop.getNowMicros();

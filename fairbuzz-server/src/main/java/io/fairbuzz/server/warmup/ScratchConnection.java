@@ -23,6 +23,9 @@ import java.util.regex.Pattern;
  * warm-up's compilation goes to the server.
  */
 final class ScratchConnection implements AutoCloseable {
+    private static final int TEXT_FRAME = 0x81;
+    private static final int PING_FRAME = 0x89;
+    private static final int PONG_FRAME = 0x8A;
     private static final int READ_TIMEOUT_MILLIS = 10_000;
     private static final Pattern CONTENT_LENGTH = Pattern.compile("(?i)content-length: ([0-9]+)");
 
@@ -73,10 +76,13 @@ final class ScratchConnection implements AutoCloseable {
         sendMessage(new ClientMessage.Join(token, "session"));
     }
 
-    /** Sends one text frame with a mask of zero. */
     void sendMessage(ClientMessage message) throws IOException {
-        byte[] payload = ClientMessageCodec.encode(message);
-        ByteBuffer frame = ByteBuffer.allocate(payload.length + 8).put((byte) 0x81);
+        sendFrame(TEXT_FRAME, ClientMessageCodec.encode(message));
+    }
+
+    /** Sends one frame with a mask of zero. */
+    private void sendFrame(int firstByte, byte[] payload) throws IOException {
+        ByteBuffer frame = ByteBuffer.allocate(payload.length + 8).put((byte) firstByte);
         if (payload.length < 126) {
             frame.put((byte) (0x80 | payload.length));
         } else {
@@ -89,8 +95,13 @@ final class ScratchConnection implements AutoCloseable {
     /** Returns the next message of {@code type}, and answers the pings before it. */
     <T extends ServerMessage> T readMessage(Class<T> type) throws IOException, MalformedMessageException {
         while (true) {
-            int length = input.readUnsignedShort() & 0x7F;
+            int firstByte = input.readUnsignedByte();
+            int length = input.readUnsignedByte();
             byte[] payload = input.readNBytes(length == 126 ? input.readUnsignedShort() : length);
+            if (firstByte == PING_FRAME) {
+                sendFrame(PONG_FRAME, payload);
+                continue;
+            }
             ServerMessage message = ServerMessageCodec.decode(payload, 0, payload.length);
             if (type.isInstance(message)) {
                 return type.cast(message);

@@ -1,28 +1,29 @@
 package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.LinkTimeouts;
+import io.fairbuzz.core.link.GatewayStatus;
 import io.fairbuzz.core.link.PrimaryMessage;
 import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
-/** The primary's end of one link; see {@link GatewayPacket}. Times are service times. */
-final class GatewayLink {
+/** The primary's end of one stream; see {@link GatewayPacket}. Times are service times. */
+final class GatewayStream {
     /** A gateway handles a batch without reading its sockets, so a batch ends once it causes this many frames. */
     static final int MAX_BATCH_FRAMES = 128;
 
     final long epoch;
-    final Map<Integer, Attachment> attachments = new LinkedHashMap<>();
+    GatewayStatus status = GatewayStatus.IDLE;
 
-    private final PrimaryContext context;
-    private final String nodeId;
-    private final long gatewayId;
-
+    private final ServiceClock clock;
+    private final Consumer<ReplicaPacket> sendPacket;
+    private final Consumer<GatewayStream> requestFlush;
     /** The rooms whose prompt the open batch holds. */
     private final Map<String, Integer> promptedQuestions = new HashMap<>();
 
@@ -30,15 +31,16 @@ final class GatewayLink {
     private int outboxFrameCount;
     private long nextSentSequence;
     private long nextReceivedSequence;
-    private long lastSentAt;
+    private long heartbeatDueAt;
     private long lastReceivedAt;
 
-    GatewayLink(PrimaryContext context, String nodeId, long gatewayId, long epoch) {
-        this.context = context;
-        this.nodeId = nodeId;
-        this.gatewayId = gatewayId;
+    GatewayStream(
+            long epoch, ServiceClock clock, Consumer<ReplicaPacket> sendPacket, Consumer<GatewayStream> requestFlush) {
         this.epoch = epoch;
-        this.lastSentAt = context.serviceClock.getServiceTime();
+        this.clock = clock;
+        this.sendPacket = sendPacket;
+        this.requestFlush = requestFlush;
+        this.heartbeatDueAt = clock.getServiceTime();
     }
 
     boolean acceptBatch(GatewayPacket.Batch batch) {
@@ -46,12 +48,13 @@ final class GatewayLink {
             return false;
         }
         nextReceivedSequence++;
-        lastReceivedAt = context.serviceClock.getServiceTime();
+        lastReceivedAt = clock.getServiceTime();
+        status = batch.status();
         return true;
     }
 
     long getSilenceMicros() {
-        return context.serviceClock.getServiceTime() - lastReceivedAt;
+        return clock.getServiceTime() - lastReceivedAt;
     }
 
     /** Queues a message, in a new batch if the open one is full. */
@@ -70,7 +73,7 @@ final class GatewayLink {
             return;
         }
         if (outbox.isEmpty()) {
-            context.unflushedLinks.add(this);
+            requestFlush.accept(this);
         }
         outbox.add(message);
         outboxFrameCount += switch (message) {
@@ -87,20 +90,21 @@ final class GatewayLink {
     }
 
     void sendDueHeartbeat() {
-        if (context.serviceClock.getServiceTime() - lastSentAt >= LinkTimeouts.HEARTBEAT_MICROS) {
+        if (clock.getServiceTime() >= heartbeatDueAt) {
             sendBatch();
         }
     }
 
     void sendReset() {
-        context.environment.sendPacket(nodeId, gatewayId, new ReplicaPacket.Reset(epoch));
+        sendPacket.accept(new ReplicaPacket.Reset(epoch));
     }
 
     private void sendBatch() {
-        context.environment.sendPacket(nodeId, gatewayId, new ReplicaPacket.Batch(epoch, nextSentSequence++, outbox));
+        boolean active = status.active() || !promptedQuestions.isEmpty();
+        sendPacket.accept(new ReplicaPacket.Batch(epoch, nextSentSequence++, active, outbox));
         outbox = new ArrayList<>();
         outboxFrameCount = 0;
         promptedQuestions.clear();
-        lastSentAt = context.serviceClock.getServiceTime();
+        heartbeatDueAt = clock.getServiceTime() + Timeouts.getHeartbeatMicros(active);
     }
 }

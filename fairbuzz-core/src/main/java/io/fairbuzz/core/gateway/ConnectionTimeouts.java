@@ -1,0 +1,133 @@
+package io.fairbuzz.core.gateway;
+
+import io.fairbuzz.core.link.GatewayMessage;
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.timing.GatewayClock;
+import io.fairbuzz.core.timing.Timeouts;
+import org.jspecify.annotations.Nullable;
+
+/** The timers of one welcomed connection: its pings, its away timeout and its deadline. Each report follows the frames read before it. */
+final class ConnectionTimeouts {
+    /** A deadline that has passed is checked at this interval until the connection has responded or its silence is confirmed. */
+    private static final long CONFIRMATION_INTERVAL_MICROS = 10_000;
+    /** By then a pong has arrived or is overdue, unless other frames keep arriving. */
+    private static final long MAX_CONFIRMATION_MICROS = 2 * (Timeouts.SLOW_LINK_MICROS + Timeouts.PONG_OVERDUE_MICROS);
+
+    private final int handle;
+    private final ConnectionProber prober;
+    private final GatewayClock clock;
+    private final StreamSender stream;
+    private boolean away;
+    /** When an answer without a reply is owed some frame. */
+    private long replyOverdueAt = Timeouts.NEVER;
+
+    ConnectionTimeouts(int handle, ConnectionProber prober, GatewayClock clock, StreamSender stream) {
+        this.handle = handle;
+        this.prober = prober;
+        this.clock = clock;
+        this.stream = stream;
+    }
+
+    boolean isAway() {
+        return away;
+    }
+
+    /** Returns the time of the next check. */
+    long awaitReply(long arrivedEarliest) {
+        replyOverdueAt = Math.min(replyOverdueAt, arrivedEarliest + Timeouts.MAX_PING_DELAY_MICROS);
+        return replyOverdueAt;
+    }
+
+    void recordReply() {
+        replyOverdueAt = Timeouts.NEVER;
+    }
+
+    /** Withdraws the reports that a frame has disproved. */
+    void recordFrame(@Nullable PromptDelivery delivery) {
+        if (away) {
+            away = false;
+            stream.sendMessage(new GatewayMessage.ReportAway(handle, false, 0));
+        }
+        if (delivery != null
+                && delivery.expiryReported
+                && delivery.isAwaited()
+                && delivery.computeDeadline() >= clock.getDrainedAt()) {
+            reportExpiry(delivery, false, Durations.UNKNOWN);
+        }
+    }
+
+    /** Returns whether the connection is to be closed, so that its client tries another endpoint. */
+    boolean isDead(RoomSettings settings) {
+        long since = prober.getPingUnansweredSince();
+        if (since == Timeouts.NEVER) {
+            return false;
+        }
+        // If only the inbound direction of the node has failed, the client still gets pings and notices nothing.
+        return clock.getDrainedAt() - since > Timeouts.IDLE_TIMEOUT_MICROS
+                || (!away && clock.isNodeUnreachable() && computeAwayTime(settings) < clock.getDrainedAt());
+    }
+
+    /** Does what is due, and returns the time of the next check. */
+    long checkTimeouts(@Nullable PromptDelivery delivery, RoomSettings settings) {
+        long now = clock.readClock();
+        boolean awaited = delivery != null && delivery.isAwaited();
+        prober.clock.checkSilence();
+        if (now >= replyOverdueAt) {
+            replyOverdueAt = Timeouts.NEVER;
+            prober.sendPing(false);
+        }
+        long nextCheckAt = delivery != null && awaited && !away && !delivery.expiryReported
+                ? checkDeadline(delivery, now)
+                : Timeouts.NEVER;
+        nextCheckAt = Math.min(nextCheckAt, prober.checkPing(now, awaited));
+        nextCheckAt = Math.min(nextCheckAt, checkAway(settings, now));
+        return Math.min(Math.min(nextCheckAt, replyOverdueAt), prober.clock.checkSilence());
+    }
+
+    private long checkDeadline(PromptDelivery delivery, long now) {
+        long drainedAt = clock.getDrainedAt();
+        if (delivery.cutoffPingId == 0) {
+            if (drainedAt <= delivery.getCutoffPingTime()) {
+                return delivery.getCutoffPingTime();
+            }
+            delivery.cutoffPingId = prober.sendPing(true);
+            clock.requestComparison(now + Timeouts.SLOW_LINK_MICROS);
+        }
+        long deadline = delivery.computeDeadline();
+        if (drainedAt <= deadline) {
+            return deadline;
+        }
+        if (prober.clock.isSilenceConfirmed()) {
+            reportExpiry(delivery, true, now - prober.clock.getLastFrameAt());
+        } else if (!prober.clock.isSilent()
+                && (prober.isAnswered(delivery.cutoffPingId) || drainedAt > deadline + MAX_CONFIRMATION_MICROS)) {
+            reportExpiry(delivery, true, Durations.UNKNOWN);
+        }
+        return delivery.expiryReported ? Timeouts.NEVER : now + CONFIRMATION_INTERVAL_MICROS;
+    }
+
+    private long checkAway(RoomSettings settings, long now) {
+        if (away || prober.getPingUnansweredSince() == Timeouts.NEVER || !prober.clock.isSilent()) {
+            return Timeouts.NEVER;
+        }
+        long awayAt = computeAwayTime(settings);
+        if (clock.getDrainedAt() <= awayAt || !prober.clock.isSilenceConfirmed()) {
+            return Math.max(awayAt, now + CONFIRMATION_INTERVAL_MICROS);
+        }
+        away = true;
+        prober.clock.excludeFromComparison();
+        stream.sendMessage(new GatewayMessage.ReportAway(handle, true, now - prober.clock.getLastFrameAt()));
+        return Timeouts.NEVER;
+    }
+
+    private long computeAwayTime(RoomSettings settings) {
+        return prober.clock.computeDueTime(prober.getPingUnansweredSince(), settings.maxLinkDelayMicros());
+    }
+
+    private void reportExpiry(PromptDelivery delivery, boolean expired, long silenceMicros) {
+        delivery.expiryReported = expired;
+        stream.sendMessage(new GatewayMessage.ReportExpiry(
+                handle, delivery.question.getNumber(), expired, silenceMicros, delivery.getAllowanceMicros()));
+    }
+}

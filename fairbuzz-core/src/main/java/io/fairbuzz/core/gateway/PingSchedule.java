@@ -1,0 +1,55 @@
+package io.fairbuzz.core.gateway;
+
+import io.fairbuzz.core.timing.Timeouts;
+
+/** Decides when a gateway's connections are pinged, so that pings compete neither with a burst nor for a large share of the CPU. */
+final class PingSchedule {
+    /** The interval grows by this much for each connection, which limits a gateway to 500 pings a second. */
+    private static final long MICROS_PER_CONNECTION = 2_000;
+    /** Pings are sent in groups, because a wake-up for each would cost more than the ping. */
+    private static final long GROUP_INTERVAL_MICROS = 50_000;
+    /** The first pings after a prompt follow the answers and rulings of a short question. */
+    private static final long MIN_DELAY_AFTER_PROMPT_MICROS = 1_400_000;
+    /** Spreads postponed pings over ticks, so that they do not delay reads. */
+    private static final int MAX_OPTIONAL_PINGS_PER_TICK = 100;
+
+    private long intervalMicros = Timeouts.MIN_PING_INTERVAL_MICROS;
+    private int optionalPingCount;
+    private long lastPingAt = Long.MIN_VALUE / 2;
+
+    /** Returns the time of the first group at or after {@code time}. */
+    static long roundUpToGroup(long time) {
+        return Math.ceilDiv(time, GROUP_INTERVAL_MICROS) * GROUP_INTERVAL_MICROS;
+    }
+
+    /** While the gateway is {@code busy}, a ping waits for as long as the previous one's promise allows. */
+    void startTick(int connectionCount, boolean busy) {
+        intervalMicros = Math.clamp(
+                roundUpToGroup(connectionCount * MICROS_PER_CONNECTION),
+                Timeouts.MIN_PING_INTERVAL_MICROS,
+                Timeouts.MAX_PING_INTERVAL_MICROS);
+        optionalPingCount = busy ? 0 : MAX_OPTIONAL_PINGS_PER_TICK;
+    }
+
+    long getIntervalMicros() {
+        return intervalMicros;
+    }
+
+    /** Returns a time within {@code promisedIntervalMicros} of a prompt, which differs between a room's connections. */
+    static long computeTimeAfterPrompt(long promptSentAt, long promisedIntervalMicros, int handle) {
+        long spreadMicros = promisedIntervalMicros - MIN_DELAY_AFTER_PROMPT_MICROS;
+        return promptSentAt + MIN_DELAY_AFTER_PROMPT_MICROS + Math.floorMod(handle * 7_919L, spreadMicros);
+    }
+
+    boolean tryAcquireOptionalPing() {
+        return optionalPingCount-- > 0;
+    }
+
+    void recordPing(long now) {
+        lastPingAt = now;
+    }
+
+    long getLastPingAt() {
+        return lastPingAt;
+    }
+}

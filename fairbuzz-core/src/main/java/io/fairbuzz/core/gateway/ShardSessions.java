@@ -1,0 +1,161 @@
+package io.fairbuzz.core.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.timing.ServiceClock;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** A gateway's connections on one shard. Routes the primary's messages to them, and queues their prompts. */
+final class ShardSessions {
+    private record QueuedPrompts(
+            GatewayQuestion question, List<PrimaryMessage.PromptRecipient> recipients, long queuedAt) {}
+
+    private final ServiceClock clock;
+    private final BiFunction<String, Integer, String> createStamp;
+    private final Map<String, GatewayRoom> rooms = new HashMap<>();
+    private final Map<Integer, PlayerSession> sessions = new LinkedHashMap<>();
+    /** Holds at most one prompt for each connection and open question. Times are service times. */
+    private final Queue<QueuedPrompts> queuedPrompts = new ArrayDeque<>();
+
+    private int openQuestionCount;
+
+    /** {@code createStamp} takes a room ID and a question number. */
+    ShardSessions(ServiceClock clock, BiFunction<String, Integer, String> createStamp) {
+        this.clock = clock;
+        this.createStamp = createStamp;
+    }
+
+    void addSession(PlayerSession session) {
+        sessions.put(session.handle, session);
+        rooms.computeIfAbsent(session.identity.roomId(), _ -> new GatewayRoom())
+                .sessions
+                .add(session);
+    }
+
+    void removeSession(PlayerSession session) {
+        sessions.remove(session.handle);
+        GatewayRoom room = requireNonNull(rooms.get(session.identity.roomId()));
+        room.sessions.remove(session);
+        if (room.sessions.isEmpty()) {
+            closeQuestion(room, Integer.MAX_VALUE);
+            rooms.remove(session.identity.roomId());
+        }
+    }
+
+    Collection<PlayerSession> getSessions() {
+        return sessions.values();
+    }
+
+    boolean hasOpenQuestion() {
+        return openQuestionCount > 0;
+    }
+
+    boolean hasQueuedPrompts() {
+        return !queuedPrompts.isEmpty();
+    }
+
+    long getPromptDelayMicros() {
+        return queuedPrompts.isEmpty()
+                ? 0
+                : clock.getServiceTime() - queuedPrompts.element().queuedAt();
+    }
+
+    /** Sends the oldest group of prompts. Requires {@link #hasQueuedPrompts}. */
+    void sendQueuedPrompts() {
+        QueuedPrompts queued = queuedPrompts.remove();
+        for (PrimaryMessage.PromptRecipient recipient : queued.recipients()) {
+            PlayerSession session = sessions.get(recipient.handle());
+            if (session != null && !queued.question().closed) {
+                session.deliverPrompt(queued.question(), recipient);
+            }
+        }
+    }
+
+    void receiveMessages(List<PrimaryMessage> messages) {
+        messages.forEach(this::receiveMessage);
+        for (PrimaryMessage message : messages) {
+            if (message instanceof PrimaryMessage.Welcome welcome) {
+                withSession(welcome.handle(), PlayerSession::completeJoin);
+            }
+        }
+    }
+
+    private void receiveMessage(PrimaryMessage message) {
+        switch (message) {
+            case PrimaryMessage.Reply reply ->
+                withSession(reply.handle(), session -> session.deliverReply(reply.submissionId(), reply.refusal()));
+            case PrimaryMessage.Welcome welcome ->
+                withSession(welcome.handle(), session -> session.deliverWelcome(welcome.settings()));
+            case PrimaryMessage.Disconnect disconnect ->
+                withSession(disconnect.handle(), session -> session.dropConnection(disconnect.reason()));
+            case PrimaryMessage.Resume resume ->
+                withSession(
+                        resume.handle(),
+                        session -> withRoom(
+                                session.identity.roomId(),
+                                room -> session.resumeQuestion(requireNonNull(room.question), resume)));
+            case PrimaryMessage.Cutoff cutoff ->
+                withRoom(cutoff.roomId(), room -> room.lowerCutoff(cutoff.question(), cutoff.cutoffMicros()));
+            case PrimaryMessage.Prompt prompt -> withRoom(prompt.roomId(), room -> receivePrompt(room, prompt));
+            case PrimaryMessage.Ruling ruling ->
+                withRoom(ruling.ruling().summary().roomId(), room -> receiveRuling(room, ruling));
+        }
+    }
+
+    private void receivePrompt(GatewayRoom room, PrimaryMessage.Prompt message) {
+        GatewayQuestion question = room.question;
+        if (question == null || question.getNumber() != message.question()) {
+            closeQuestion(room, Integer.MAX_VALUE);
+            String stamp = createStamp.apply(message.roomId(), message.question());
+            question = new GatewayQuestion(
+                    new SharedPrompt(message.question(), stamp, message.promptJson(), message.answerWindowMicros()),
+                    clock.readClock());
+            room.question = question;
+            openQuestionCount++;
+        }
+        room.lowerCutoff(message.question(), message.cutoffMicros());
+        if (!message.recipients().isEmpty()) {
+            queuedPrompts.add(new QueuedPrompts(question, message.recipients(), clock.getServiceTime()));
+        }
+    }
+
+    private void receiveRuling(GatewayRoom room, PrimaryMessage.Ruling message) {
+        closeQuestion(room, message.ruling().summary().question());
+        for (PrimaryMessage.RulingRecipient recipient : message.recipients()) {
+            PlayerSession session = sessions.get(recipient.handle());
+            if (session != null) {
+                session.deliverRuling(message.ruling(), recipient.outcome());
+            }
+        }
+    }
+
+    private void closeQuestion(GatewayRoom room, int maxNumber) {
+        if (room.question != null && !room.question.closed && room.question.getNumber() <= maxNumber) {
+            room.question.closed = true;
+            openQuestionCount--;
+        }
+    }
+
+    private void withSession(int handle, Consumer<PlayerSession> action) {
+        PlayerSession session = sessions.get(handle);
+        if (session != null) {
+            action.accept(session);
+        }
+    }
+
+    private void withRoom(String roomId, Consumer<GatewayRoom> action) {
+        GatewayRoom room = rooms.get(roomId);
+        if (room != null) {
+            action.accept(room);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package io.fairbuzz.core.gateway;
+
+import io.fairbuzz.core.link.GatewayMessage;
+import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.link.GatewayStatus;
+import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.timing.Timeouts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The sending end of a gateway's stream to one shard's primary; see {@link GatewayPacket}. */
+final class StreamSender {
+    /** A primary handles a batch without serving other rooms. */
+    private static final int MAX_BATCH_MESSAGES = 512;
+    /** A submission that is older no longer counts as a backlog, so that a lost reply cannot hold back prompts for ever. */
+    private static final long MAX_REPLY_DELAY_MICROS = 5_000_000;
+
+    private final ShardNetwork network;
+    private final int shard;
+    private final ServiceClock clock;
+    private final Supplier<GatewayStatus> status;
+    private final Consumer<StreamSender> requestFlush;
+    /** In order of arrival. A submission with a reply is removed when it is first. */
+    private final Queue<Submission> submissions = new ArrayDeque<>();
+
+    private List<GatewayMessage> outbox = new ArrayList<>();
+    /** Null while no stream is open. Messages are then dropped, because the next stream starts with a replay. */
+    private @Nullable String primary;
+
+    private long term;
+    private long epoch;
+    private long nextSequence;
+    private long lastSentAt;
+    private GatewayStatus sentStatus = GatewayStatus.IDLE;
+
+    StreamSender(
+            ShardNetwork network,
+            int shard,
+            ServiceClock clock,
+            Supplier<GatewayStatus> status,
+            Consumer<StreamSender> requestFlush) {
+        this.network = network;
+        this.shard = shard;
+        this.clock = clock;
+        this.status = status;
+        this.requestFlush = requestFlush;
+    }
+
+    void openStream(String nodeId, long primaryTerm) {
+        outbox.clear();
+        primary = nodeId;
+        term = primaryTerm;
+        epoch++;
+        nextSequence = 0;
+    }
+
+    void closeStream() {
+        primary = null;
+        outbox.clear();
+    }
+
+    @Nullable
+    String getPrimary() {
+        return primary;
+    }
+
+    long getTerm() {
+        return term;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    void sendMessage(GatewayMessage message) {
+        if (primary != null) {
+            if (outbox.isEmpty()) {
+                requestFlush.accept(this);
+            }
+            outbox.add(message);
+            if (outbox.size() == MAX_BATCH_MESSAGES) {
+                flush();
+            }
+        }
+    }
+
+    void flush() {
+        if (!outbox.isEmpty()) {
+            sendBatch();
+        }
+    }
+
+    /** The interval is the short one while the stream is active, was announced as active, or has a new status. */
+    void sendDueHeartbeat() {
+        long idleMicros = clock.getServiceTime() - lastSentAt;
+        if (idleMicros >= Timeouts.getHeartbeatMicros(sentStatus.active())
+                || (idleMicros >= Timeouts.getHeartbeatMicros(true)
+                        && !status.get().equals(sentStatus))) {
+            sendBatch();
+        }
+    }
+
+    void awaitReply(Submission submission) {
+        getReplyDelayMicros(submission.arrivedLatest);
+        submissions.add(submission);
+    }
+
+    /** Returns for how long the oldest submission has waited for its reply, or 0. */
+    long getReplyDelayMicros(long now) {
+        for (Submission oldest = submissions.peek(); oldest != null; oldest = submissions.peek()) {
+            if (oldest.copyCount > 0 && now - oldest.arrivedLatest < MAX_REPLY_DELAY_MICROS) {
+                return now - oldest.arrivedLatest;
+            }
+            submissions.remove();
+        }
+        return 0;
+    }
+
+    private void sendBatch() {
+        if (primary != null) {
+            sentStatus = status.get();
+            network.sendPacket(
+                    primary, shard, new GatewayPacket.Batch(term, epoch, nextSequence++, sentStatus, outbox));
+            outbox = new ArrayList<>();
+            lastSentAt = clock.getServiceTime();
+        }
+    }
+}

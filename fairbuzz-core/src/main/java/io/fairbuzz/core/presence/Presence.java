@@ -1,0 +1,157 @@
+package io.fairbuzz.core.presence;
+
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.timing.PathClock;
+import io.fairbuzz.core.timing.Timeouts;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides from one player's connections whether a question waits for that player.
+ *
+ * <p>A reconnect wait runs, on the shard's clock, whenever the client may be setting up a connection. A join does not end
+ * it, because the client may have abandoned that join or may depend on another connection; a frame does. Gateways
+ * report frames only when a connection times out, and until then the player is awaited for that connection anyway.
+ */
+public final class Presence<C extends ConnectionState> {
+    /** A join leads to {@link #CONNECTED} from any state. */
+    public enum State {
+        /** A connection is not away. When the last one ends or times out: {@link #RECONNECTING}, or a later state. */
+        CONNECTED,
+        /** Only the reconnect wait runs. At its end: {@link #AWAY} or {@link #DISCONNECTED}. */
+        RECONNECTING,
+        /** Every connection is away. On a frame: {@link #CONNECTED}. When the last one ends: {@link #DISCONNECTED}. */
+        AWAY,
+        /** There is no connection, and the seat will expire. */
+        DISCONNECTED
+    }
+
+    private static final long WINDOW_CHECK_INTERVAL_MICROS = 200_000;
+
+    private final PathClock clock;
+    private final long awayTimeoutMicros;
+    private final long reconnectMicros;
+    /** Oldest first. */
+    private final List<C> connections = new ArrayList<>(1);
+
+    private boolean waiting;
+    private long waitStartedAt;
+    private long waitMicros;
+    /** The question whose deadline had passed before the wait began, or 0. */
+    private int settledQuestion;
+
+    private long disconnectedAt;
+
+    public Presence(PathClock clock, RoomSettings settings, long now) {
+        this.clock = clock;
+        this.awayTimeoutMicros = settings.maxLinkDelayMicros();
+        this.reconnectMicros = Math.max(Timeouts.RECONNECT_ALLOWANCE_MICROS, settings.maxLinkDelayMicros());
+        this.disconnectedAt = now;
+    }
+
+    /** The caller must not modify the result. */
+    public List<C> getConnections() {
+        return connections;
+    }
+
+    public State getState() {
+        for (int index = 0; index < connections.size(); index++) {
+            if (!getConnection(index).away) {
+                return State.CONNECTED;
+            }
+        }
+        if (waiting) {
+            return State.RECONNECTING;
+        }
+        return connections.isEmpty() ? State.DISCONNECTED : State.AWAY;
+    }
+
+    public boolean isAway() {
+        State state = getState();
+        return state == State.AWAY || state == State.DISCONNECTED;
+    }
+
+    /** Returns whether a timely answer to {@code question} may still arrive. */
+    public boolean isAwaited(int question) {
+        for (int index = 0; index < connections.size(); index++) {
+            if (!getConnection(index).away && getConnection(index).expiredQuestion != question) {
+                return true;
+            }
+        }
+        return waiting && settledQuestion != question;
+    }
+
+    public void addConnection(C connection) {
+        connections.add(connection);
+    }
+
+    /** {@code reconnecting} is false if the client has left or has a newer connection. */
+    public void removeConnection(C connection, boolean reconnecting, long now) {
+        ConnectionState state = connection;
+        connections.remove(connection);
+        disconnectedAt = now;
+        if (reconnecting && (waiting || !state.away)) {
+            int question = waiting ? 0 : state.expiredQuestion;
+            awaitReconnect(now);
+            settledQuestion = question;
+        }
+    }
+
+    public void awaitReconnect(long now) {
+        startWait(reconnectMicros, now);
+    }
+
+    /** Sets the question whose deadline has passed on {@code connection}; 0 withdraws that. */
+    public void setExpiredQuestion(ConnectionState connection, int question) {
+        connection.expiredQuestion = question;
+    }
+
+    public void setAway(ConnectionState connection, boolean away) {
+        connection.away = away;
+    }
+
+    /** Records that a connection works, so that the client has no answer that waits for another one. */
+    public void recordResponse() {
+        waiting = false;
+    }
+
+    /** Records the timeout of a connection that was last heard at {@code heardAt}. Disturbances since then may have delayed its replacement. */
+    public void recordSilence(long heardAt, long now) {
+        long remainingMicros = waiting && heardAt <= waitStartedAt ? getRemainingMicros(now) : 0;
+        long stoppedMicros = Math.min(clock.getStoppedMicros(heardAt, now), reconnectMicros);
+        startWait(Math.max(remainingMicros, stoppedMicros), now);
+    }
+
+    /**
+     * Ends the reconnect wait if it is over, and returns the time of the next check.
+     *
+     * @param windowOpen whether a new session could still answer. A reload takes longer than a reconnect, so the away timeout then follows the wait.
+     */
+    public long checkTimeouts(long now, boolean windowOpen) {
+        long remainingMicros = waiting ? getRemainingMicros(now) : 0;
+        if (waiting && remainingMicros <= 0 && windowOpen && connections.isEmpty()) {
+            remainingMicros = Math.min(remainingMicros + awayTimeoutMicros, WINDOW_CHECK_INTERVAL_MICROS);
+        }
+        waiting = remainingMicros > 0;
+        return Math.min(waiting ? now + remainingMicros : Timeouts.NEVER, getSeatExpiryTime());
+    }
+
+    public long getSeatExpiryTime() {
+        return connections.isEmpty() ? disconnectedAt + Timeouts.SEAT_EXPIRY_MICROS : Timeouts.NEVER;
+    }
+
+    private ConnectionState getConnection(int index) {
+        return connections.get(index);
+    }
+
+    private long getRemainingMicros(long now) {
+        return waitMicros - clock.getElapsedMicros(waitStartedAt, now);
+    }
+
+    private void startWait(long micros, long now) {
+        waiting = micros > 0;
+        waitStartedAt = now;
+        waitMicros = micros;
+        settledQuestion = 0;
+    }
+}

@@ -1,0 +1,151 @@
+package io.fairbuzz.core.primary;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.link.GatewayMessage;
+import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Ranking;
+import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.Answer;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.ReactionBounds;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a room's closed questions from their frozen records: replies to later answers, and the ruling that a joining connection lacks. */
+final class ClosedQuestions {
+    /** What an answer to a question had to beat. */
+    record WinCondition(int question, QuestionSettings settings, long winnerReactionMicros) {}
+
+    private final String roomId;
+    private final RoomSettings roomSettings;
+    private final ShardState state;
+    private final CommitPipeline pipeline;
+    private final ReplicaEnvironment environment;
+    /** Of the last question that this primary closed. */
+    private @Nullable WinCondition winCondition;
+
+    ClosedQuestions(Room committed, ShardState state, CommitPipeline pipeline, ReplicaEnvironment environment) {
+        this.roomId = committed.getId();
+        this.roomSettings = committed.getSettings();
+        this.state = state;
+        this.pipeline = pipeline;
+        this.environment = environment;
+    }
+
+    /** Returns the fan-out of a ruling that has just been committed. */
+    FanOut<?> publishRuling(Ranking ranking, QuestionSettings settings, List<Player> members) {
+        winCondition =
+                new WinCondition(ranking.getShared().summary().question(), settings, ranking.getWinnerReactionMicros());
+        return new FanOut<PrimaryMessage.RulingRecipient>(
+                members,
+                (player, fanOut) -> addRulingRecipients(player, fanOut, ranking),
+                recipients -> new PrimaryMessage.Ruling(ranking.getShared(), recipients));
+    }
+
+    /** Appends the player's last ruling to the welcome, unless the connection has it. */
+    void appendLastRuling(Player player, Attachment attachment) {
+        Archive archive = state.getArchive();
+        Room room = requireNonNull(state.findRoom(roomId));
+        if (room.getLastRuled() <= attachment.knownRuling) {
+            return;
+        }
+        RulingHeader header = player.spectator
+                ? archive.findRuling(roomId, room.getLastRuled())
+                : state.findLastRuling(room, player.id);
+        if (header == null || header.summary().question() <= attachment.knownRuling) {
+            return;
+        }
+        PlayerResult result = player.spectator ? null : archive.findResult(header, player.id);
+        if (result != null || player.spectator) {
+            SharedRuling ruling =
+                    new SharedRuling(header.summary(), archive.readRanking(header, 0, RulingSummary.TOP_COUNT));
+            PlayerOutcome outcome = result == null ? PlayerOutcome.NO_ANSWER : result.toOutcome();
+            attachment.stream.appendMessage(new PrimaryMessage.Ruling(
+                    ruling, List.of(new PrimaryMessage.RulingRecipient(attachment.handle, outcome))));
+        }
+    }
+
+    /** Replies, and logs a first late answer as evidence. Requires that the records proposed before the answer arrived are committed. */
+    void receiveAnswer(String playerId, Attachment attachment, GatewayMessage.SubmitAnswer message) {
+        Archive archive = state.getArchive();
+        RulingHeader header = archive.findRuling(roomId, message.question());
+        if (header == null) {
+            // The stamp proves that the question exists, so this primary is deposed. The gateway replays to the next.
+            return;
+        }
+        RefusalReason refusal = judgeAnswer(archive.findResult(header, playerId), message.answer());
+        if (refusal != RefusalReason.LATE || archive.findLateAnswer(roomId, message.question(), playerId) != null) {
+            attachment.sendReply(message.submissionId(), refusal);
+            return;
+        }
+        AnswerEvidence evidence = message.timing()
+                .toEvidence(
+                        message.answer().reactionMicros(),
+                        QuestionAge.createUnknown(0),
+                        0,
+                        false,
+                        header.evidence().failover());
+        JudgedAnswer judged = new JudgedAnswer(message.answer(), refusal, evidence);
+        pipeline.proposeRecord(new LogRecord.BindAnswer(roomId, message.question(), playerId, judged), effective -> {
+            attachment.sendReply(message.submissionId(), refusal);
+            if (effective) {
+                environment.observeVerdict(refusal);
+                if (wouldHaveWon(message.question(), judged)) {
+                    environment.observeLateWinner();
+                }
+            }
+        });
+    }
+
+    private static void addRulingRecipients(
+            Player player, FanOut<PrimaryMessage.RulingRecipient> fanOut, Ranking ranking) {
+        PlayerOutcome outcome =
+                player.spectator ? PlayerOutcome.NO_ANSWER : ranking.findOutcome(player.id, player.answerIndex);
+        player.answerIndex = -1;
+        player.awaitedQuestion = 0;
+        for (Attachment attachment : player.getAttachments()) {
+            if (outcome != null && attachment.welcomed) {
+                fanOut.addRecipient(attachment.stream, new PrimaryMessage.RulingRecipient(attachment.handle, outcome));
+            }
+        }
+    }
+
+    private static @Nullable RefusalReason judgeAnswer(@Nullable PlayerResult result, Answer answer) {
+        if (result == null) {
+            return RefusalReason.NOT_ELIGIBLE;
+        }
+        if (result.judged() != null) {
+            return result.judged().judgeRetry(answer);
+        }
+        return Objects.requireNonNullElse(
+                RefusalReason.findParticipationRefusal(result.eligible(), result.passed()), RefusalReason.LATE);
+    }
+
+    private boolean wouldHaveWon(int question, JudgedAnswer late) {
+        if (winCondition == null || winCondition.question() != question) {
+            return false;
+        }
+        Answer answer = late.answer();
+        List<String> correctChoices = winCondition.settings().correctChoices();
+        return answer.reactionMicros() < winCondition.winnerReactionMicros()
+                && (correctChoices == null || (answer.choice() != null && correctChoices.contains(answer.choice())))
+                && ReactionBounds.findViolation(
+                                answer.reactionMicros(), late.evidence(), 0, winCondition.settings(), roomSettings)
+                        == null;
+    }
+}

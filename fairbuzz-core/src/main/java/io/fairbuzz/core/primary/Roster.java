@@ -1,0 +1,189 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.link.SessionIdentity;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.Seat;
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.presence.Presence;
+import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.timing.Timeouts;
+import io.fairbuzz.core.timing.TimerQueue;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The players and spectators of one room on its primary. The seats are as proposed, which may be ahead of the committed ones. */
+final class Roster {
+    private static final int MAX_CONNECTION_COUNT = 3;
+
+    final String roomId;
+    final RoomSettings settings;
+    /** The opening of the last question plus its cutoff. */
+    long windowEndsAt = Long.MIN_VALUE;
+
+    private final CommitPipeline pipeline;
+    private final ServiceClock clock;
+    private final TimerQueue timers;
+    private final ShardMonitor monitor;
+    private final Map<String, Player> players = new LinkedHashMap<>();
+    private final Set<Player> spectators = new LinkedHashSet<>();
+    private final Map<GatewayStream, Integer> connectionCountsByStream = new LinkedHashMap<>();
+    private Consumer<Player> presenceListener = _ -> {};
+
+    Roster(Room committed, CommitPipeline pipeline, ServiceClock clock, TimerQueue timers, ShardMonitor monitor) {
+        this.roomId = committed.getId();
+        this.settings = committed.getSettings();
+        this.pipeline = pipeline;
+        this.clock = clock;
+        this.timers = timers;
+        this.monitor = monitor;
+    }
+
+    /** {@code listener} runs after any change of a player's presence, and after their removal. */
+    void setPresenceListener(Consumer<Player> listener) {
+        presenceListener = listener;
+    }
+
+    @Nullable
+    Player findPlayer(String playerId) {
+        return players.get(playerId);
+    }
+
+    /** Returns a snapshot of the players and then the spectators. */
+    List<Player> listMembers() {
+        List<Player> members = new ArrayList<>(players.values());
+        members.addAll(spectators);
+        return members;
+    }
+
+    Set<GatewayStream> getStreams() {
+        return connectionCountsByStream.keySet();
+    }
+
+    boolean isEmpty() {
+        return players.isEmpty() && spectators.isEmpty();
+    }
+
+    /** Adds a seat from an earlier primary, whose connections this one does not know yet. */
+    Player recoverSeat(Seat seat, long now) {
+        Player player = createPlayer(seat.playerId(), false, now);
+        player.sessionHash = seat.sessionHash();
+        player.away = seat.away();
+        players.put(player.id, player);
+        if (!seat.away()) {
+            monitor.addPresentPlayers(1);
+            player.presence.awaitReconnect(now);
+        }
+        refreshPresence(player, now);
+        return player;
+    }
+
+    /** Returns the player of {@code identity}, after giving them a seat, or their seat to its session, if necessary. */
+    Player seatPlayer(SessionIdentity identity, long now) {
+        if (identity.spectator()) {
+            Player spectator = createPlayer(identity.playerId(), true, now);
+            spectators.add(spectator);
+            return spectator;
+        }
+        Player player = players.get(identity.playerId());
+        if (player == null) {
+            player = createPlayer(identity.playerId(), false, now);
+            players.put(player.id, player);
+            monitor.addPresentPlayers(1);
+        } else if (player.sessionHash == identity.sessionHash()) {
+            return player;
+        }
+        player.sessionHash = identity.sessionHash();
+        pipeline.proposeRecord(new LogRecord.SeatPlayer(roomId, player.id, player.sessionHash));
+        evictConnections(player, 0, DisconnectReason.SESSION_REPLACED, now);
+        return player;
+    }
+
+    void attachConnection(Player player, Attachment attachment, long now) {
+        evictConnections(player, MAX_CONNECTION_COUNT - 1, DisconnectReason.TOO_MANY_CONNECTIONS, now);
+        player.presence.addConnection(attachment);
+        connectionCountsByStream.merge(attachment.stream, 1, Integer::sum);
+        refreshPresence(player, now);
+    }
+
+    /** {@code leaving} gives up the seat if this is the player's last connection. */
+    void detachConnection(Player player, Attachment attachment, boolean leaving, long now) {
+        removeAttachment(player, attachment, !leaving, now);
+        if (player.spectator || (leaving && player.getAttachments().isEmpty())) {
+            releaseSeat(player);
+        } else {
+            refreshPresence(player, now);
+        }
+    }
+
+    /** Closes the player's connections with {@code reason} and releases the seat. */
+    void removePlayer(Player player, DisconnectReason reason) {
+        evictConnections(player, 0, reason, clock.readClock());
+        releaseSeat(player);
+    }
+
+    /** Call after each change of {@link Player#presence}. */
+    void refreshPresence(Player player, long now) {
+        if (player.spectator || player.removed) {
+            return;
+        }
+        long nextCheckAt = player.presence.checkTimeouts(now, now < windowEndsAt);
+        if (now >= player.presence.getSeatExpiryTime()) {
+            if (player.awaitedQuestion == 0) {
+                releaseSeat(player);
+                return;
+            }
+            // Only the wall-time limit, which the ruling reports, may end the wait of a question.
+            nextCheckAt = now + Timeouts.SLOW_LINK_MICROS;
+        }
+        player.timer.scheduleNoLaterThan(nextCheckAt);
+        if (player.away != player.presence.isAway()) {
+            player.away = !player.away;
+            monitor.addPresentPlayers(player.away ? -1 : 1);
+            pipeline.proposeRecord(new LogRecord.MarkPresence(roomId, player.id, player.away, false));
+        }
+        presenceListener.accept(player);
+    }
+
+    private Player createPlayer(String playerId, boolean spectator, long now) {
+        return new Player(
+                playerId,
+                spectator,
+                new Presence<>(clock.getPathClock(), settings, now),
+                timers,
+                player -> refreshPresence(player, clock.readClock()));
+    }
+
+    private void releaseSeat(Player player) {
+        player.removed = true;
+        if (player.spectator) {
+            spectators.remove(player);
+        } else {
+            players.remove(player.id);
+            monitor.addPresentPlayers(player.away ? 0 : -1);
+            pipeline.proposeRecord(new LogRecord.UnseatPlayer(roomId, player.id));
+        }
+        presenceListener.accept(player);
+    }
+
+    private void evictConnections(Player player, int retainedCount, DisconnectReason reason, long now) {
+        while (player.getAttachments().size() > retainedCount) {
+            Attachment oldest = player.getAttachments().getFirst();
+            removeAttachment(player, oldest, false, now);
+            pipeline.runAfterCommit(() -> oldest.sendDisconnect(reason));
+        }
+    }
+
+    private void removeAttachment(Player player, Attachment attachment, boolean reconnecting, long now) {
+        attachment.detached = true;
+        player.presence.removeConnection(attachment, reconnecting, now);
+        connectionCountsByStream.computeIfPresent(attachment.stream, (_, count) -> count == 1 ? null : count - 1);
+    }
+}

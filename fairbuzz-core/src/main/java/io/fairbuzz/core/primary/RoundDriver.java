@@ -1,0 +1,302 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.link.GatewayMessage;
+import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Participant;
+import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.log.Ranking;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.round.Round;
+import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.timing.Timeouts;
+import io.fairbuzz.core.timing.TimerQueue;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a {@link Round} to the log and to the room's connections, and closes it when nobody is awaited. */
+final class RoundDriver {
+    private static final long CUTOFF_NOTICE_INTERVAL_MICROS = 50_000;
+    /** A large room usually closes on a pass or a deadline, so it is ranked in advance after this long without an answer. */
+    private static final long EARLY_RANKING_DELAY_MICROS = 50_000;
+
+    final Round round;
+    final int number;
+
+    private final Roster roster;
+    private final CommitPipeline pipeline;
+    private final ReplicaEnvironment environment;
+    private final ServiceClock clock;
+    private final TimerQueue.Timer stepTimer;
+    private final Consumer<Ranking> onRuled;
+    /** Service time, so that a primary reads its backlog after a pause of any length. */
+    private final long timeLimitAt;
+    /** The undecided players who are present but past their deadline. */
+    private final Set<Player> expiredPlayers = new HashSet<>();
+
+    private @Nullable Ranking proposedRanking;
+    private boolean prompted;
+    private int awaitedCount;
+    private long lastResponseAt;
+    private long lastAnswerAt;
+    private long announcedCutoffMicros;
+    private long nextCutoffNoticeAt = Long.MIN_VALUE;
+
+    /** {@code stepTimer} leads to a call of {@link #runStep}. {@code onRuled} runs once the ruling is committed. */
+    RoundDriver(
+            Round round,
+            Roster roster,
+            CommitPipeline pipeline,
+            ReplicaEnvironment environment,
+            ServiceClock clock,
+            TimerQueue.Timer stepTimer,
+            Consumer<Ranking> onRuled) {
+        this.round = round;
+        this.number = round.getCommitted().getNumber();
+        this.roster = roster;
+        this.pipeline = pipeline;
+        this.environment = environment;
+        this.clock = clock;
+        this.stepTimer = stepTimer;
+        this.onRuled = onRuled;
+        this.timeLimitAt = clock.getServiceTime()
+                + round.getCommitted().getSettings().answerWindowMicros()
+                + roster.settings.maxLinkDelayMicros()
+                + Timeouts.WALL_TIME_LIMIT_MICROS;
+        this.prompted = round.getAge().inherited();
+        this.lastResponseAt = round.getAge().openedLatest();
+        this.lastAnswerAt = lastResponseAt;
+        this.announcedCutoffMicros = round.getCommitted().getCutoffMicros();
+        requestStep();
+    }
+
+    /** Returns null until the round is closed. */
+    @Nullable
+    Ranking getProposedRanking() {
+        return proposedRanking;
+    }
+
+    /** Returns whether the fan-out of the prompts, which also counts the awaited players, has started. */
+    boolean isPrompted() {
+        return prompted;
+    }
+
+    FanOut<?> createPromptFanOut() {
+        prompted = true;
+        return new FanOut<>(roster.listMembers(), this::addPromptRecipients, this::createPrompt);
+    }
+
+    /** Call for each seat that a new primary recovers, and for each join. */
+    void updatePromptWithheld(Player player) {
+        LogRecord record = proposedRanking == null ? round.updatePromptWithheld(player.id, player.sessionHash) : null;
+        if (record != null) {
+            pipeline.proposeRecord(record);
+        }
+    }
+
+    void recordRejoin(Player player, long now) {
+        if (prompted && proposedRanking == null) {
+            round.recordRejoin(
+                    player.id,
+                    now
+                            - Math.max(
+                                    round.getAge().openedLatest(),
+                                    clock.getPathClock().getResumeTime()));
+        }
+    }
+
+    /** Sends the open question to a connection that has just been welcomed. */
+    void resumeConnection(Player player, Attachment attachment) {
+        Participant participant =
+                prompted && !player.spectator ? round.getCommitted().findParticipant(player.id) : null;
+        if (!prompted || !(player.spectator || (participant != null && participant.seated()))) {
+            return;
+        }
+        long now = clock.readClock();
+        long ageMicros = round.getAge().getMinMicros(now);
+        attachment.stream.appendMessage(createPrompt(List.of()));
+        attachment.stream.appendMessage(
+                participant == null
+                        ? new PrimaryMessage.Resume(
+                                attachment.handle, false, ageMicros != Durations.UNKNOWN, ageMicros, false, null)
+                        : new PrimaryMessage.Resume(
+                                attachment.handle,
+                                participant.eligible(),
+                                participant.sessionHash() != player.sessionHash,
+                                ageMicros,
+                                participant.passed(),
+                                participant.judged()));
+        if (participant != null && round.isPromptWithheld(player.id)) {
+            // Without a prompt, the session can only resend a stored answer, which takes no longer than a reconnect.
+            player.presence.setExpiredQuestion(attachment, number);
+            player.presence.awaitReconnect(now);
+            roster.refreshPresence(player, now);
+        }
+    }
+
+    void receiveAnswer(Player player, Attachment attachment, GatewayMessage.SubmitAnswer message, long now) {
+        Question decided = round.getDecided();
+        Participant participant = decided.findParticipant(player.id);
+        JudgedAnswer bound = participant == null ? null : participant.judged();
+        if (bound != null) {
+            pipeline.runAfterCommit(
+                    () -> attachment.sendReply(message.submissionId(), bound.judgeRetry(message.answer())));
+            return;
+        }
+        lastResponseAt = now;
+        lastAnswerAt = now;
+        long previousCutoffMicros = decided.getCutoffMicros();
+        player.answerIndex = decided.getAnswerCount();
+        JudgedAnswer judged = round.bindAnswer(
+                player.id, message.answer(), message.timing(), now - message.heldMicros(), isDisturbed());
+        boolean lowersCutoff = decided.getCutoffMicros() < previousCutoffMicros;
+        pipeline.proposeDecision(new LogRecord.BindAnswer(roster.roomId, number, player.id, judged), () -> {
+            attachment.sendReply(message.submissionId(), judged.refusal());
+            environment.observeVerdict(judged.refusal());
+            if (lowersCutoff) {
+                requestStep();
+            }
+        });
+        if (lowersCutoff) {
+            pipeline.expediteCommit();
+        }
+        if (isLarge()) {
+            stepTimer.scheduleNoLaterThan(now + EARLY_RANKING_DELAY_MICROS);
+        }
+        refreshAwaited(player);
+    }
+
+    void receivePass(Player player, long now) {
+        if (round.bindPass(player.id)) {
+            lastResponseAt = now;
+            pipeline.proposeRecord(new LogRecord.BindPass(roster.roomId, number, player.id));
+            refreshAwaited(player);
+        }
+    }
+
+    void refreshAwaited(Player player) {
+        if (!prompted || player.spectator) {
+            return;
+        }
+        boolean present = !player.removed && !player.away && round.mayAwait(player.id);
+        boolean awaited = present && player.presence.isAwaited(number);
+        if (present && !awaited) {
+            expiredPlayers.add(player);
+        } else if (!expiredPlayers.isEmpty()) {
+            expiredPlayers.remove(player);
+        }
+        if (awaited != (player.awaitedQuestion == number)) {
+            player.awaitedQuestion = awaited ? number : 0;
+            awaitedCount += awaited ? 1 : -1;
+            if (awaitedCount == 0) {
+                requestStep();
+            }
+        }
+    }
+
+    /** Ranks, closes or announces the cutoff. Requires that the prompts are sent. Returns the time of the next step. */
+    long runStep(long now) {
+        if (proposedRanking != null) {
+            return Timeouts.NEVER;
+        }
+        long nextStepAt = Timeouts.NEVER;
+        boolean closing = awaitedCount == 0 || getRemainingMicros() <= 0;
+        if (closing || (isLarge() && now - lastAnswerAt >= EARLY_RANKING_DELAY_MICROS)) {
+            if (!round.continueRanking(environment.getStepPlayerCount())) {
+                nextStepAt = TimerQueue.IMMEDIATELY;
+            } else if (closing) {
+                proposeRuling(findCloseReason(), now);
+                return Timeouts.NEVER;
+            }
+        } else if (isLarge()) {
+            nextStepAt = lastAnswerAt + EARLY_RANKING_DELAY_MICROS;
+        }
+        return Math.min(nextStepAt, announceCutoff(now));
+    }
+
+    /** Returns the time until the wall-time limit. */
+    long getRemainingMicros() {
+        return timeLimitAt - clock.getServiceTime();
+    }
+
+    /** Requires that the round is not closed. */
+    void proposeRuling(CloseEvidence.Reason reason, long now) {
+        Ranking ranking = round.buildRanking(reason);
+        proposedRanking = ranking;
+        LogRecord.Ruling ruling = round.createRuling(ranking, now, isDisturbed());
+        pipeline.proposeDecision(ruling, () -> {
+            environment.observeRuling(ruling.evidence(), clock.readClock() - lastResponseAt);
+            onRuled.accept(ranking);
+        });
+        pipeline.expediteCommit();
+    }
+
+    private void requestStep() {
+        stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
+    }
+
+    private boolean isLarge() {
+        return round.getDecided().getAnswerCount() > environment.getStepPlayerCount();
+    }
+
+    private boolean isDisturbed() {
+        return clock.getPathClock().hasStoppedSince(round.getAge().openedLatest());
+    }
+
+    private CloseEvidence.Reason findCloseReason() {
+        if (round.getDecided().getUndecidedCount() == 0) {
+            return CloseEvidence.Reason.ALL_RESPONDED;
+        }
+        if (awaitedCount > 0) {
+            return CloseEvidence.Reason.TIME_LIMIT;
+        }
+        return expiredPlayers.isEmpty() ? CloseEvidence.Reason.PLAYERS_AWAY : CloseEvidence.Reason.DEADLINE;
+    }
+
+    /** Returns the time at which a notice that is still owed may be sent. */
+    private long announceCutoff(long now) {
+        long cutoffMicros = round.getCommitted().getCutoffMicros();
+        roster.windowEndsAt = round.getAge().openedLatest() + cutoffMicros;
+        if (cutoffMicros < announcedCutoffMicros && now >= nextCutoffNoticeAt) {
+            announcedCutoffMicros = cutoffMicros;
+            nextCutoffNoticeAt = now + CUTOFF_NOTICE_INTERVAL_MICROS;
+            PrimaryMessage notice = new PrimaryMessage.Cutoff(roster.roomId, number, cutoffMicros);
+            roster.getStreams().forEach(stream -> stream.sendMessage(notice));
+        }
+        return cutoffMicros < announcedCutoffMicros ? nextCutoffNoticeAt : Timeouts.NEVER;
+    }
+
+    private void addPromptRecipients(Player player, FanOut<PrimaryMessage.PromptRecipient> fanOut) {
+        refreshAwaited(player);
+        // The opening fixed both fields that are read here, so they are committed.
+        Participant participant = player.spectator ? null : round.getDecided().findParticipant(player.id);
+        boolean eligible = participant != null && participant.eligible();
+        for (Attachment attachment : player.getAttachments()) {
+            if (attachment.welcomed && (player.spectator || (participant != null && participant.seated()))) {
+                fanOut.addRecipient(
+                        attachment.stream,
+                        new PrimaryMessage.PromptRecipient(
+                                attachment.handle,
+                                eligible,
+                                player.getAttachments().size() > 1));
+            }
+        }
+    }
+
+    private PrimaryMessage createPrompt(List<PrimaryMessage.PromptRecipient> recipients) {
+        QuestionSettings settings = round.getCommitted().getSettings();
+        return new PrimaryMessage.Prompt(
+                roster.roomId,
+                number,
+                settings.promptJson(),
+                settings.answerWindowMicros(),
+                round.getCommitted().getCutoffMicros(),
+                recipients);
+    }
+}

@@ -1,0 +1,151 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.link.GatewayMessage;
+import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.link.GatewayStatus;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.timing.Timeouts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's streams from gateways. Routes their messages to the rooms, and detects the streams that stall or are lost. */
+final class StreamTable {
+    private record Route(PrimaryRoom room, Player player, Attachment attachment) {
+        void deliverMessage(GatewayMessage message, long now) {
+            if (!attachment.detached) {
+                room.receiveMessage(player, attachment, message, now);
+            }
+        }
+    }
+
+    private record Peer(GatewayStream stream, Map<Integer, Route> routesByHandle) {}
+
+    private final RoomTable rooms;
+    private final Function<String, @Nullable Room> findPlayableRoom;
+    private final CommitPipeline pipeline;
+    private final ReplicaEnvironment environment;
+    private final ServiceClock clock;
+    private final Map<Long, Peer> peersByGateway = new LinkedHashMap<>();
+    private final Queue<GatewayStream> unflushedStreams = new ArrayDeque<>();
+
+    StreamTable(
+            RoomTable rooms,
+            Function<String, @Nullable Room> findPlayableRoom,
+            CommitPipeline pipeline,
+            ReplicaEnvironment environment,
+            ServiceClock clock) {
+        this.rooms = rooms;
+        this.findPlayableRoom = findPlayableRoom;
+        this.pipeline = pipeline;
+        this.environment = environment;
+        this.clock = clock;
+    }
+
+    /** Returns false if {@code batch} neither opens nor continues a stream. */
+    boolean receiveBatch(String fromNodeId, long gatewayId, GatewayPacket.Batch batch) {
+        long now = clock.readClock();
+        Peer peer = peersByGateway.get(gatewayId);
+        if (batch.sequence() == 0 && (peer == null || batch.epoch() > peer.stream().epoch)) {
+            if (peer != null) {
+                detachConnections(peer, now);
+            }
+            GatewayStream stream = new GatewayStream(
+                    batch.epoch(),
+                    clock,
+                    packet -> environment.sendPacket(fromNodeId, gatewayId, packet),
+                    unflushedStreams::add);
+            peer = new Peer(stream, new LinkedHashMap<>());
+            peersByGateway.put(gatewayId, peer);
+        }
+        if (peer == null || !peer.stream().acceptBatch(batch)) {
+            return false;
+        }
+        for (GatewayMessage message : batch.messages()) {
+            Route route = message instanceof GatewayMessage.Detach
+                    ? peer.routesByHandle().remove(message.handle())
+                    : peer.routesByHandle().get(message.handle());
+            if (route != null) {
+                route.deliverMessage(message, now);
+            } else if (message instanceof GatewayMessage.Join join) {
+                joinRoom(peer, join, now);
+            }
+        }
+        return true;
+    }
+
+    /** A gateway with an open stream probes its primary when it hears nothing from it, so joins may be failing there. */
+    void receiveProbe(long gatewayId) {
+        Peer peer = peersByGateway.get(gatewayId);
+        if (peer != null && !peer.routesByHandle().isEmpty()) {
+            long now = clock.readClock();
+            clock.getPathClock().recordDisturbance(now - Timeouts.PROBE_INTERVAL_MICROS, now);
+        }
+    }
+
+    /** Sends the due heartbeats, ends the lost streams, and returns the status of each remaining gateway. */
+    List<GatewayStatus> checkStreams(long now) {
+        List<GatewayStatus> statuses = new ArrayList<>();
+        for (Iterator<Peer> peers = peersByGateway.values().iterator(); peers.hasNext(); ) {
+            Peer peer = peers.next();
+            GatewayStream stream = peer.stream();
+            long stalledMicros = stream.getSilenceMicros() - Timeouts.getStreamStallMicros(stream.status.active());
+            if (stalledMicros > 0 && !peer.routesByHandle().isEmpty()) {
+                long overdueMicros = stream.getSilenceMicros() - Timeouts.getHeartbeatMicros(stream.status.active());
+                clock.getPathClock().recordDisturbance(now - overdueMicros, now);
+            }
+            if (stalledMicros > Timeouts.STREAM_LOSS_MICROS) {
+                peers.remove();
+                detachConnections(peer, now);
+                stream.sendReset();
+            } else {
+                stream.sendDueHeartbeat();
+                statuses.add(stream.status);
+            }
+        }
+        return statuses;
+    }
+
+    void flush() {
+        while (!unflushedStreams.isEmpty()) {
+            unflushedStreams.remove().flush();
+        }
+    }
+
+    void resetStreams() {
+        peersByGateway.values().forEach(peer -> peer.stream().sendReset());
+    }
+
+    private void joinRoom(Peer peer, GatewayMessage.Join join, long now) {
+        Attachment attachment = new Attachment(peer.stream(), join);
+        Room committed = findPlayableRoom.apply(join.identity().roomId());
+        if (committed == null) {
+            pipeline.proposeRecord(
+                    new LogRecord.ConfirmLeadership(), _ -> attachment.sendDisconnect(DisconnectReason.UNKNOWN_ROOM));
+            return;
+        }
+        PrimaryRoom room = rooms.activateRoom(committed);
+        Player player = room.joinPlayer(
+                attachment, join, committed.findSeat(join.identity().playerId()), now);
+        if (player != null) {
+            peer.routesByHandle().put(join.handle(), new Route(room, player, attachment));
+        }
+    }
+
+    private void detachConnections(Peer peer, long now) {
+        if (!peer.routesByHandle().isEmpty()) {
+            clock.getPathClock().recordDisturbance(now, now);
+        }
+        peer.routesByHandle()
+                .forEach((handle, route) -> route.deliverMessage(new GatewayMessage.Detach(handle, false), now));
+    }
+}

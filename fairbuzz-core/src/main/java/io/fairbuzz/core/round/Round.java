@@ -1,0 +1,172 @@
+package io.fairbuzz.core.round;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Participant;
+import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.log.Ranking;
+import io.fairbuzz.core.log.RankingBuilder;
+import io.fairbuzz.core.model.Answer;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.timing.AnswerTiming;
+import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.ReactionBounds;
+import io.fairbuzz.core.timing.Timeouts;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The decisions on one open question: each verdict, the cutoff and the ruling. */
+public final class Round {
+    /** Further joins of one player do not extend an undisturbed question. */
+    private static final int MAX_AWAITED_REJOIN_COUNT = 3;
+
+    private final String roomId;
+    private final RoomSettings roomSettings;
+    private final QuestionAge age;
+    /** The only state that players may be shown. */
+    private final Question committed;
+    /** {@link #committed} plus the proposed records. */
+    private final Question decided;
+    /** Kept here and not with the seat, so that leaving resets nothing. */
+    private final Map<String, Integer> rejoinCountsByPlayer = new HashMap<>();
+
+    private final Set<String> exhaustedPlayers = new HashSet<>();
+    /** The ranking of the answers in {@link #decided}, or null if it has not been started since the last one. */
+    private @Nullable RankingBuilder rankingBuilder;
+
+    private long maxAllowanceMicros;
+
+    public Round(String roomId, RoomSettings roomSettings, Question committed, QuestionAge age) {
+        this.roomId = roomId;
+        this.roomSettings = roomSettings;
+        this.age = age;
+        this.committed = committed;
+        this.decided = committed.copy();
+        this.maxAllowanceMicros = roomSettings.minAllowanceMicros();
+    }
+
+    /** Runs one step of the opening, and returns whether it is complete. */
+    public boolean continueOpening(int maxSeatCount) {
+        boolean committedIndexed = committed.indexSeats(maxSeatCount);
+        return decided.indexSeats(maxSeatCount) && committedIndexed;
+    }
+
+    public Question getCommitted() {
+        return committed;
+    }
+
+    /** The caller must not modify the result. */
+    public Question getDecided() {
+        return decided;
+    }
+
+    public QuestionAge getAge() {
+        return age;
+    }
+
+    /** Records a join {@code undisturbedMicros} after the opening or the last disturbance. */
+    public void recordRejoin(String playerId, long undisturbedMicros) {
+        if (decided.isUndecided(playerId)
+                && rejoinCountsByPlayer.merge(playerId, 1, Integer::sum) > MAX_AWAITED_REJOIN_COUNT
+                && undisturbedMicros
+                        > decided.getCutoffMicros()
+                                + roomSettings.maxLinkDelayMicros()
+                                + Timeouts.RECONNECT_ALLOWANCE_MICROS) {
+            exhaustedPlayers.add(playerId);
+        }
+    }
+
+    /** Returns whether the question waits for the player as long as their presence allows. */
+    public boolean mayAwait(String playerId) {
+        return decided.isUndecided(playerId) && !exhaustedPlayers.contains(playerId);
+    }
+
+    /** Judges and binds the player's first answer. {@code arrivedLatest} is on the clock of {@link #getAge}. */
+    public JudgedAnswer bindAnswer(
+            String playerId, Answer answer, AnswerTiming timing, long arrivedLatest, boolean shardDisturbed) {
+        Participant participant = decided.findParticipant(playerId);
+        int rejoinCount = rejoinCountsByPlayer.getOrDefault(playerId, 0);
+        AnswerEvidence evidence =
+                timing.toEvidence(answer.reactionMicros(), age, arrivedLatest, rejoinCount > 0, shardDisturbed);
+        RefusalReason refusal = participant == null
+                ? RefusalReason.NOT_ELIGIBLE
+                : RefusalReason.findParticipationRefusal(participant.eligible(), participant.passed());
+        if (refusal == null) {
+            refusal = ReactionBounds.findViolation(
+                    answer.reactionMicros(), evidence, rejoinCount, decided.getSettings(), roomSettings);
+        }
+        JudgedAnswer judged = new JudgedAnswer(answer, refusal, evidence);
+        decided.bindAnswer(playerId, judged);
+        rankingBuilder = null;
+        recordAllowance(timing.allowanceMicros());
+        return judged;
+    }
+
+    /** Returns whether the player was undecided. */
+    public boolean bindPass(String playerId) {
+        return decided.bindPass(playerId);
+    }
+
+    /** Without the question's age, a new session would restart the player's timer, so it gets no prompt. Returns the record of a change. */
+    public @Nullable LogRecord updatePromptWithheld(String playerId, long sessionHash) {
+        Participant participant = age.inherited() ? decided.findParticipant(playerId) : null;
+        if (participant == null) {
+            return null;
+        }
+        boolean withheld = !age.measured() && participant.sessionHash() != sessionHash;
+        return decided.setPromptWithheld(playerId, withheld)
+                ? new LogRecord.MarkPromptWithheld(roomId, decided.getNumber(), playerId, withheld)
+                : null;
+    }
+
+    public boolean isPromptWithheld(String playerId) {
+        Participant participant = age.measured() ? null : decided.findParticipant(playerId);
+        return participant != null && participant.promptWithheld();
+    }
+
+    public void recordAllowance(long allowanceMicros) {
+        maxAllowanceMicros = Math.max(maxAllowanceMicros, allowanceMicros);
+    }
+
+    /** Runs one step of the ranking, and returns whether it is complete. A further answer starts it again. */
+    public boolean continueRanking(int maxAnswerCount) {
+        if (rankingBuilder == null) {
+            rankingBuilder = new RankingBuilder(roomId, decided);
+        }
+        return rankingBuilder.runStep(maxAnswerCount);
+    }
+
+    /** Call once. No answer or pass may follow. */
+    public Ranking buildRanking(CloseEvidence.Reason reason) {
+        return rankingBuilder == null || reason == CloseEvidence.Reason.VOIDED
+                ? Ranking.compute(roomId, decided, reason, Ranking.FORMAT)
+                : rankingBuilder.buildRanking(reason);
+    }
+
+    public LogRecord.Ruling createRuling(Ranking ranking, long now, boolean shardDisturbed) {
+        RulingSummary summary = ranking.getShared().summary();
+        CloseEvidence evidence = new CloseEvidence(
+                requireNonNull(summary.closeReason()),
+                age.getMinMicros(now),
+                summary.cutoffMicros() + maxAllowanceMicros,
+                decided.getUndecidedCount(),
+                shardDisturbed);
+        return new LogRecord.Ruling(
+                roomId,
+                summary.question(),
+                decided.getAnswerCount(),
+                summary.cutoffMicros(),
+                summary.digest(),
+                evidence,
+                Ranking.FORMAT);
+    }
+}

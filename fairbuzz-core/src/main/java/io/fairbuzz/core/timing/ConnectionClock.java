@@ -1,0 +1,118 @@
+package io.fairbuzz.core.timing;
+
+/**
+ * The time that counts against one connection. A connection is silent from when the reply to a probe is overdue until
+ * its next frame. Only then does a disturbance of the node's connections touch it.
+ */
+public final class ConnectionClock {
+    private final GatewayClock gatewayClock;
+    private final String roomId;
+    private final String playerId;
+    private long lastFrameAt;
+    /** The sending of the first probe that is unanswered since the last frame. */
+    private long probedAt = Timeouts.NEVER;
+
+    private long overdueAt = Timeouts.NEVER;
+    private long pingIntervalMicros = Timeouts.MIN_PING_INTERVAL_MICROS;
+    /** {@link Timeouts#NEVER} during a silence. */
+    private long silentUntil = Long.MIN_VALUE;
+
+    private boolean sampled;
+    private boolean countedAsSilent;
+
+    public ConnectionClock(GatewayClock gatewayClock, String roomId, String playerId, long now) {
+        this.gatewayClock = gatewayClock;
+        this.roomId = roomId;
+        this.playerId = playerId;
+        this.lastFrameAt = now;
+    }
+
+    /** Records a frame that the client must answer within {@code timeoutMicros}. */
+    public void recordProbe(long sentAt, long timeoutMicros) {
+        probedAt = Math.min(probedAt, sentAt);
+        overdueAt = Math.min(overdueAt, sentAt + timeoutMicros);
+    }
+
+    /** Call before a ping that is sent without any suspicion, so that its outcome is a sample of the node's connections. */
+    public void startSample() {
+        if (probedAt == Timeouts.NEVER) {
+            sampled = true;
+            gatewayClock.sampleCount++;
+        }
+    }
+
+    /** A client that expects pings less often needs that much longer to notice a silent connection. */
+    public void setPingInterval(long micros) {
+        pingIntervalMicros = micros;
+    }
+
+    /** Ends any silence and forgets all probes. */
+    public void recordFrame(long arrivedEarliest, long arrivedLatest) {
+        gatewayClock.recordFrame(arrivedLatest);
+        lastFrameAt = arrivedEarliest;
+        sampled = false;
+        probedAt = Timeouts.NEVER;
+        overdueAt = Timeouts.NEVER;
+        if (isSilent()) {
+            silentUntil = arrivedLatest;
+            excludeFromComparison();
+        }
+    }
+
+    /** Starts a silence if a reply is overdue. Returns the time of the next check. */
+    public long checkSilence() {
+        if (!isSilent() && gatewayClock.getDrainedAt() > overdueAt) {
+            silentUntil = Timeouts.NEVER;
+            countedAsSilent = true;
+            gatewayClock.silenceMonitor.addSilentConnection(
+                    roomId + playerId, probedAt, sampled, gatewayClock.getDrainedAt());
+        }
+        return getOverdueTime();
+    }
+
+    /** Returns when the connection becomes silent unless a frame arrives. */
+    public long getOverdueTime() {
+        return isSilent() ? Timeouts.NEVER : overdueAt;
+    }
+
+    /** Call when the connection has ended or is away, so that its silence is no evidence of a new disturbance. */
+    public void excludeFromComparison() {
+        if (countedAsSilent) {
+            countedAsSilent = false;
+            gatewayClock.silenceMonitor.removeSilentConnection(roomId + playerId);
+        }
+    }
+
+    public boolean isSilent() {
+        return silentUntil == Timeouts.NEVER;
+    }
+
+    /** Returns whether the connection is silent, and either others are heard or its reconnect allowance is used up. */
+    public boolean isSilenceConfirmed() {
+        long drainedAt = gatewayClock.getDrainedAt();
+        return isSilent() && (drainedAt > getAllowanceEnd() || gatewayClock.silenceMonitor.wasReachable(drainedAt));
+    }
+
+    /** Returns the earliest time at which {@code durationMicros} will have elapsed from {@code since}. */
+    public long computeDueTime(long since, long durationMicros) {
+        long drainedAt = gatewayClock.getDrainedAt();
+        long doubtEnd = isSilent() ? Math.min(drainedAt, getAllowanceEnd()) : drainedAt;
+        long elapsedMicros = selectClock(since).getElapsedMicros(since, doubtEnd)
+                + gatewayClock.getPathClock().getElapsedMicros(Math.max(since, doubtEnd), drainedAt);
+        return Math.max(since, drainedAt) + durationMicros - elapsedMicros;
+    }
+
+    /** Returns the clock with every disturbance that has touched this connection after {@code since}. */
+    public PathClock selectClock(long since) {
+        return silentUntil > since ? gatewayClock.silenceClock : gatewayClock.getPathClock();
+    }
+
+    public long getLastFrameAt() {
+        return lastFrameAt;
+    }
+
+    /** A lasting silence stops the clock for one reconnect allowance, in which the client can reach another endpoint. */
+    private long getAllowanceEnd() {
+        return probedAt + Timeouts.RECONNECT_ALLOWANCE_MICROS + pingIntervalMicros - Timeouts.MIN_PING_INTERVAL_MICROS;
+    }
+}

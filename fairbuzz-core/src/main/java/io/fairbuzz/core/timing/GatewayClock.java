@@ -1,0 +1,58 @@
+package io.fairbuzz.core.timing;
+
+/** The time of one gateway: its own pauses, the disturbances of its node's connections, and how far it has read its sockets. */
+public final class GatewayClock {
+    final SilenceMonitor silenceMonitor;
+    /** For the connections that have been silent. */
+    final PathClock silenceClock;
+
+    /** The sample pings since the last drain. */
+    int sampleCount;
+
+    private final ServiceClock serviceClock;
+    private long drainedAt;
+    private long lastFrameAt = Long.MIN_VALUE;
+
+    public GatewayClock(ServiceClock serviceClock, SilenceMonitor silenceMonitor) {
+        this.serviceClock = serviceClock;
+        this.silenceMonitor = silenceMonitor;
+        this.silenceClock = new PathClock(serviceClock.getPathClock());
+        this.drainedAt = serviceClock.readClock();
+        silenceMonitor.addGateway();
+    }
+
+    public long readClock() {
+        return serviceClock.readClock();
+    }
+
+    /** Records that a client's frame was read at {@code now}. */
+    public void recordFrame(long now) {
+        serviceClock.recordReading(now);
+        lastFrameAt = now;
+    }
+
+    /** Records that every frame which arrived before {@code time} has been read. No timeout is judged at a later time. */
+    public void recordDrain(long time) {
+        drainedAt = time;
+        silenceMonitor.assessSilence(lastFrameAt, sampleCount, time, silenceClock);
+        sampleCount = 0;
+    }
+
+    public long getDrainedAt() {
+        return drainedAt;
+    }
+
+    /** Returns whether several players owe this node a reply, and none is heard. */
+    public boolean isNodeUnreachable() {
+        return silenceMonitor.getReception() == SilenceMonitor.Reception.NONE;
+    }
+
+    /** Has the node's responsive connections pinged until {@code until}, so that a disturbance is detected before a deadline. */
+    public void requestComparison(long until) {
+        silenceMonitor.requestComparison(until);
+    }
+
+    PathClock getPathClock() {
+        return serviceClock.getPathClock();
+    }
+}

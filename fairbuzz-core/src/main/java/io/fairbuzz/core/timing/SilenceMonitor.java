@@ -1,0 +1,179 @@
+package io.fairbuzz.core.timing;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Tells the silence of single players from a disturbance between a node and its clients. There is a disturbance while
+ * clearly more players than usual are silent, or while one is silent and no other connection is heard.
+ *
+ * <p>The gateways of a process share one instance, because each alone may have too few connections to compare.
+ */
+public final class SilenceMonitor {
+    /** While a connection is silent, each gateway pings others at this interval. */
+    public static final long COMPARISON_INTERVAL_MICROS = 100_000;
+
+    private static final int COMPARISON_PING_COUNT = 24;
+    private static final long MAX_FRAME_GAP_MICROS = 250_000;
+    /** Every responsive connection sends a frame within this time. */
+    private static final long HEARING_TIMEOUT_MICROS =
+            Timeouts.MAX_PING_INTERVAL_MICROS + Timeouts.FRAME_GAP_MARGIN_MICROS + Timeouts.SLOW_LINK_MICROS;
+
+    private static final int MIN_SILENT_COUNT = 2;
+    private static final double MIN_SILENT_SHARE = 0.02;
+    private static final double USUAL_COUNT_FACTOR = 2;
+    private static final double USUAL_COUNT_TIME_CONSTANT_MICROS = 120_000_000;
+
+    // Between rounds few connections owe a reply, so the share of recent sample pings that became overdue counts too.
+    private static final double MIN_OVERDUE_SAMPLE_COUNT = 3;
+    private static final double MIN_OVERDUE_SAMPLE_SHARE = 0.05;
+    private static final double SAMPLE_TIME_CONSTANT_MICROS = 500_000;
+
+    /** What a node hears of its clients. The ordinal is sent to primaries. */
+    public enum Reception {
+        NORMAL,
+        /** Some clients are heard, but unusually many are silent. */
+        PARTIAL,
+        /** No client is heard, which one player's own outage would explain. */
+        INCONCLUSIVE,
+        /** No client is heard, although several players owe a reply. */
+        NONE
+    }
+
+    /** The number of silent connections of each player who has one. A connection that is away no longer counts. */
+    private final Map<String, Integer> silentCountsByPlayer = new HashMap<>();
+
+    private int gatewayCount;
+    private int connectionCount;
+    private double usualSilentShare;
+    private double recentSampleCount;
+    private double recentOverdueSampleCount;
+    private int partialSilentCount;
+    private long unusualAt;
+    private long assessedAt = Timeouts.NEVER;
+    private long partialSince = Timeouts.NEVER;
+    // Since the last frame: the largest number of silent players, and when the first one was probed and found silent.
+    private int unheardCount;
+    private long unheardSince;
+    private long unheardFoundAt;
+
+    private volatile long lastFrameAt = Long.MIN_VALUE / 2;
+    private volatile long comparingUntil = Long.MIN_VALUE;
+    private volatile Reception reception = Reception.INCONCLUSIVE;
+
+    synchronized void addGateway() {
+        gatewayCount++;
+    }
+
+    /** Returns how many connections each gateway pings in one comparison interval. */
+    public synchronized int getComparisonPingCount() {
+        return Math.ceilDiv(COMPARISON_PING_COUNT, gatewayCount);
+    }
+
+    public synchronized void addConnections(int count) {
+        connectionCount += count;
+        if (connectionCount == 0) {
+            unheardCount = 0;
+        }
+    }
+
+    /** Records that the reply to a probe from {@code probedAt} is overdue. A {@code sampled} probe was sent without any suspicion. */
+    synchronized void addSilentConnection(String playerKey, long probedAt, boolean sampled, long now) {
+        silentCountsByPlayer.merge(playerKey, 1, Integer::sum);
+        if (unheardCount == 0) {
+            unheardSince = Math.max(lastFrameAt, probedAt);
+            unheardFoundAt = now;
+        }
+        unheardCount = Math.max(unheardCount, silentCountsByPlayer.size());
+        recentOverdueSampleCount += sampled ? 1 : 0;
+        if (isSilenceUnusual()) {
+            unusualAt = now;
+            partialSince = Math.min(partialSince, probedAt);
+            partialSilentCount = Math.max(partialSilentCount, silentCountsByPlayer.size());
+        }
+    }
+
+    synchronized void removeSilentConnection(String playerKey) {
+        silentCountsByPlayer.computeIfPresent(playerKey, (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    /**
+     * Adds one gateway's last frame and new sample pings, and records any current disturbance on its {@code silenceClock}.
+     *
+     * @param drainedAt that gateway has read every frame that arrived before this time
+     */
+    public synchronized void assessSilence(long frameAt, int sampleCount, long drainedAt, PathClock silenceClock) {
+        int silentCount = silentCountsByPlayer.size();
+        if (frameAt > lastFrameAt) {
+            lastFrameAt = frameAt;
+            unheardCount = silentCount;
+            unheardSince = frameAt;
+            unheardFoundAt = Math.max(unheardFoundAt, frameAt);
+        }
+        if (silentCount > 0) {
+            requestComparison(drainedAt + COMPARISON_INTERVAL_MICROS);
+        }
+        // A small count can be the usual one, so it sustains a disturbance only until the next pings have been sent.
+        int sustainingCount = drainedAt - unusualAt < Timeouts.SLOW_LINK_MICROS
+                ? Math.min(partialSilentCount, getSilentCountThreshold())
+                : getSilentCountThreshold();
+        if (silentCount < Math.max(MIN_SILENT_COUNT, sustainingCount * 3 / 4)) {
+            partialSince = Timeouts.NEVER;
+            partialSilentCount = 0;
+        }
+        updateAverages(silentCount, drainedAt);
+        recentSampleCount += sampleCount;
+        boolean unheard = unheardCount > 0 && drainedAt - unheardFoundAt > MAX_FRAME_GAP_MICROS;
+        if (unheard || drainedAt - lastFrameAt > HEARING_TIMEOUT_MICROS) {
+            reception = unheardCount >= MIN_SILENT_COUNT ? Reception.NONE : Reception.INCONCLUSIVE;
+        } else {
+            reception = partialSince == Timeouts.NEVER ? Reception.NORMAL : Reception.PARTIAL;
+        }
+        long disturbedSince = Math.min(partialSince, unheard ? unheardSince : Timeouts.NEVER);
+        if (disturbedSince < drainedAt) {
+            silenceClock.recordDisturbance(disturbedSince, drainedAt);
+        }
+    }
+
+    /** Has every gateway ping responsive connections until {@code until}. */
+    synchronized void requestComparison(long until) {
+        comparingUntil = Math.max(comparingUntil, until);
+    }
+
+    public boolean isComparing(long now) {
+        return now < comparingUntil;
+    }
+
+    /** Returns whether a client was heard so shortly before {@code time} that no undetected disturbance can precede it. */
+    boolean wasReachable(long time) {
+        return time - lastFrameAt <= COMPARISON_INTERVAL_MICROS;
+    }
+
+    public Reception getReception() {
+        return reception;
+    }
+
+    private boolean isSilenceUnusual() {
+        double sampleShare = MIN_OVERDUE_SAMPLE_SHARE + USUAL_COUNT_FACTOR * usualSilentShare;
+        return silentCountsByPlayer.size() >= getSilentCountThreshold()
+                || recentOverdueSampleCount >= MIN_OVERDUE_SAMPLE_COUNT + sampleShare * recentSampleCount;
+    }
+
+    private int getSilentCountThreshold() {
+        return MIN_SILENT_COUNT + (int) ((MIN_SILENT_SHARE + USUAL_COUNT_FACTOR * usualSilentShare) * connectionCount);
+    }
+
+    /** In the usual share, a disturbance counts as only slightly more than usual. */
+    private void updateAverages(int silentCount, long now) {
+        if (now > assessedAt && connectionCount > 0) {
+            double retention = Math.exp((assessedAt - now) / SAMPLE_TIME_CONSTANT_MICROS);
+            recentSampleCount *= retention;
+            recentOverdueSampleCount *= retention;
+            double share = Math.min(
+                    (double) silentCount / connectionCount, MIN_SILENT_SHARE + USUAL_COUNT_FACTOR * usualSilentShare);
+            usualSilentShare +=
+                    (share - usualSilentShare) * Math.min(1, (now - assessedAt) / USUAL_COUNT_TIME_CONSTANT_MICROS);
+        }
+        assessedAt = assessedAt == Timeouts.NEVER ? now : Math.max(assessedAt, now);
+    }
+}

@@ -1,0 +1,59 @@
+package io.fairbuzz.core.timing;
+
+/** The durations that define how long players are awaited, and that gateways and primaries must agree on. */
+public final class Timeouts {
+    /** A time that never comes. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** On a link of 1 s, a client needs 3.5 s to notice a silent connection, and 3.5 s to connect over TLS and join. */
+    public static final long RECONNECT_ALLOWANCE_MICROS = 7_000_000;
+    /** A question ends this long after the latest undisturbed deadline, whoever is still awaited. */
+    public static final long WALL_TIME_LIMIT_MICROS = 60_000_000;
+    /** A new primary cannot measure for how long the shard had none. */
+    public static final long ASSUMED_FAILOVER_MICROS = 1_000_000;
+    /** A seat without a connection is released after this long. */
+    public static final long SEAT_EXPIRY_MICROS = 300_000_000;
+    /** A connection is closed when a ping has been unanswered for this long. */
+    public static final long IDLE_TIMEOUT_MICROS = 120_000_000;
+
+    /** The round trip that is assumed without a sample, and the longest one that postpones an overdue reply. */
+    public static final long SLOW_LINK_MICROS = 1_000_000;
+    /** A pong is overdue this long after its expected time. */
+    public static final long PONG_OVERDUE_MICROS = 250_000;
+    /** The same for the acknowledgement of a prompt, which also waits for rendering and for the burst of prompts. */
+    public static final long DISPLAY_OVERDUE_MICROS = 500_000;
+
+    public static final long MIN_PING_INTERVAL_MICROS = 2_000_000;
+    public static final long MAX_PING_INTERVAL_MICROS = 4_000_000;
+    /** A ping promises the next frame within the ping interval plus this margin. */
+    public static final long FRAME_GAP_MARGIN_MICROS = 500_000;
+    /** The part of that margin, and of the 500 ms in which an answer is owed a frame, that a ping may use. */
+    public static final long MAX_PING_DELAY_MICROS = 400_000;
+    /** A player without a response is pinged this long after the cutoff. */
+    public static final long CUTOFF_PING_DELAY_MICROS = 200_000;
+
+    /** An entry that is uncommitted for this long is a disturbance. */
+    public static final long COMMIT_STALL_MICROS = 500_000;
+    /** A primary ends a stream that has been stalled for this long. */
+    public static final long STREAM_LOSS_MICROS = 1_000_000;
+
+    /** A gateway without a working stream probes the replicas at this interval. */
+    public static final long PROBE_INTERVAL_MICROS = 25_000;
+
+    private Timeouts() {}
+
+    /** Returns the interval of a stream's heartbeats. A stream is {@code active} while it has an open question. */
+    public static long getHeartbeatMicros(boolean active) {
+        return active ? 200_000 : 1_000_000;
+    }
+
+    /** Returns the silence after which a stream is stalled. */
+    public static long getStreamStallMicros(boolean active) {
+        return active ? 600_000 : 1_600_000;
+    }
+
+    /** Returns by how much a client's timer may differ from the server's over {@code durationMicros}: rounding and drift. */
+    public static long getTimerToleranceMicros(long durationMicros) {
+        return 20_000 + durationMicros / 1000;
+    }
+}

@@ -1,0 +1,185 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.model.CloseEvidence;
+import java.util.Collections;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The clock stops while a player's path is in doubt, and for no longer than that requires. */
+class DisturbanceTest {
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection fastest = shard.joinPlayer(shard.gatewayA, "fastest");
+    final TestConnection other = shard.joinPlayer(shard.gatewayB, "other");
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 12_000, 55_000})
+    void roomWaitsWhileNoEndpointHearsAnyClient(int stallMillis) {
+        openQuestionAndAnswer();
+        fastest.silent = true;
+        other.silent = true;
+        shard.advanceMillis(stallMillis);
+
+        assertWinOn(fastest);
+    }
+
+    @Test
+    void roomWaitsWhileNoEndpointHasAnyConnection() {
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        other.session.onClosed(false);
+        shard.advanceMillis(40_000);
+
+        assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));
+    }
+
+    @Test
+    void wallTimeLimitIsReportedAndLeavesTheWinnerUnverified() {
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        delayJoins(63_000);
+        assertThat(other.frames).endsWith("receipt 300");
+        delayJoins(400);
+
+        assertThat(other.ruling.summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
+        assertThat(other.ruling.summary().winner()).isEqualTo("other");
+        assertThat(other.ruling.summary().winnerVerified()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1", "100, 20", "100, 50", "2000, 400"})
+    void partialStallStopsTheClockOfTheSilentConnections(int connectionCount, int stalledCount) {
+        var spectators = shard.joinSpectators(shard.gatewayA, connectionCount);
+        shard.advanceMillis(10_000);
+        openQuestionAndAnswer();
+        fastest.silent = true;
+        Collections.shuffle(spectators, new Random(1));
+        spectators.subList(0, stalledCount).forEach(connection -> connection.silent = true);
+        shard.advanceMillis(5000);
+
+        assertWinOn(fastest);
+    }
+
+    @Test
+    void loneSilentPlayerGetsOneReconnectAllowance() {
+        shard.advanceMillis(5000);
+        fastest.silent = true;
+        openQuestionAndAnswer();
+        shard.advanceMillis(8200);
+        assertThat(other.frames).endsWith("receipt 300");
+        shard.advanceMillis(300);
+
+        assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
+    }
+
+    @Test
+    void briefPauseCostsNoSeconds() {
+        shard.joinSpectators(shard.gatewayA, 1);
+        shard.advanceMillis(5000);
+        fastest.silent = true;
+        openQuestionAndAnswer();
+        shard.now += 50_000;
+        shard.advanceMillis(1370);
+        assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
+    }
+
+    @Test
+    void saturatedGatewayExpiresNobody() {
+        openQuestionAndAnswer();
+        shard.joinSpectators(shard.gatewayA, 1);
+        fastest.silent = true;
+        for (int step = 0; step < 300; step++) {
+            shard.advanceMillis(100);
+            shard.gatewayA.core.reportDisturbance(100_000);
+        }
+
+        assertWinOn(fastest);
+    }
+
+    @Test
+    void silentConnectionIsAwaitedWhileItsReplacementMayBeQueued() {
+        shard.joinSpectators(shard.gatewayA, 1);
+        fastest.silent = true;
+        openQuestionAndAnswer();
+        delayJoins(15_000);
+
+        assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6900, receipt 200", "7100, refusal LATE"})
+    void endedConnectionGetsTheReconnectAllowance(int absenceMillis, String expectedReply) {
+        shard.advanceMillis(5000);
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        shard.advanceMillis(absenceMillis);
+        var returned = shard.joinPlayer(shard.gatewayB, "fastest");
+        returned.sendAnswer(fastest.prompt, 200);
+        shard.advanceMillis(100);
+
+        assertThat(returned.frames).contains(expectedReply);
+    }
+
+    @Test
+    void reloadOnASlowLinkIsAwaitedWhileTheWindowIsOpen() {
+        shard.advanceMillis(5000);
+        shard.openQuestion(1, 30_000);
+        other.session.onPass(1, shard.now, shard.now);
+        fastest.session.onClosed(false);
+        shard.advanceMillis(9500);
+
+        assertThat(shard.joinPlayer(shard.gatewayA, "fastest", "session-2").frames)
+                .containsExactly("welcome", "prompt 1");
+    }
+
+    @Test
+    void drainingGatewayRefusesAJoinAndTheWaitStartsAgain() {
+        openQuestionAndAnswer();
+        shard.gatewayA.core.setDraining(true);
+        fastest.session.onClosed(false);
+        shard.advanceMillis(5000);
+        assertThat(shard.joinPlayer(shard.gatewayA, "fastest").frames).containsExactly("close DRAINING");
+        shard.advanceMillis(4500);
+
+        assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));
+    }
+
+    @Test
+    void pacedPromptStartsNoTimerAndOnlyNewSeatsAreRefused() {
+        shard.gatewayA.promptsHeld = true;
+        openQuestionAndAnswer();
+        shard.advanceMillis(6000);
+        shard.gatewayA.promptsHeld = false;
+        shard.advanceMillis(210);
+
+        assertWinOn(fastest);
+        assertThat(fastest.ruling.summary().winnerVerified()).isTrue();
+        assertThat(shard.joinPlayer(shard.gatewayA, "newcomer").frames).containsExactly("close OVERLOADED");
+        assertThat(shard.joinPlayer(shard.gatewayA, "other").frames).startsWith("welcome");
+        shard.advanceMillis(21_000);
+        assertThat(shard.joinPlayer(shard.gatewayA, "newcomer").frames).containsExactly("welcome");
+    }
+
+    private void openQuestionAndAnswer() {
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+    }
+
+    private void assertWinOn(TestConnection connection) {
+        connection.sendAnswer(fastest.prompt, 200);
+        shard.advanceMillis(100);
+        assertThat(shard.getAnswer(1, "fastest").outcome().rank()).isOne();
+    }
+
+    private void delayJoins(int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            shard.gatewayB.core.reportDelayedJoins();
+            shard.advanceMillis(100);
+        }
+    }
+}

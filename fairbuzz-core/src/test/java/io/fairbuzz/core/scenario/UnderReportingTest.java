@@ -1,0 +1,153 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.model.RankingEntry;
+import io.fairbuzz.core.model.RefusalReason;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A page script reports 150 ms against an honest 400 ms. Its true reaction is more than 100 ms slower than that. */
+class UnderReportingTest {
+    enum Strategy {
+        FIRST_ANSWER,
+        DELAYED_TEXT_PONGS,
+        LEAVE_BEFORE_QUESTION,
+        LEAVE_DURING_QUESTION,
+        RECONNECT,
+        RELOAD,
+        SECOND_CONNECTION,
+        /** The prompt is read on one connection, and answered on another that got it later. */
+        HEDGE_ON_SLOW_GATEWAY,
+        JOIN_AHEAD_OF_SLOW_GATEWAY,
+        JOIN_AHEAD_OF_SLOW_GATEWAY_AND_FAILOVER,
+        SIMULATED_OUTAGE,
+        RECONNECT_AND_FAILOVER,
+        RECONNECT_AND_RESTART
+    }
+
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection honest = shard.joinPlayer(shard.gatewayB, "honest");
+
+    static Stream<Arguments> listCases() {
+        return Stream.of(Strategy.values())
+                .flatMap(strategy -> Stream.of(505, 1200, 2500).map(millis -> Arguments.of(strategy, millis)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCases")
+    void falseWinIsRefusedOrFlaggedAndNeverVerified(Strategy strategy, int trueReactionMillis) {
+        var script = prepareScript(strategy);
+        shard.openQuestion(1, 5000);
+        long answerAt = shard.now + trueReactionMillis * 1000L;
+        if (strategy.name().startsWith("JOIN_AHEAD")) {
+            shard.joinPlayer(shard.gatewayB, "script").session.onClosed(false);
+        }
+        shard.advanceMillis((answerAt - shard.now) / 1000 - 200);
+        script = evadeDetection(strategy, script);
+        shard.advanceMillis((answerAt - shard.now) / 1000);
+        script.sendAnswer(150);
+        shard.advanceMillis(100);
+        honest.session.onAnswer(1, honest.prompt.stamp(), 400_000, null, shard.now, shard.now);
+        shard.advanceMillis(100);
+
+        var refusal = shard.getAnswer(1, "script").judged().refusal();
+        if (refusal == null) {
+            assertThat(honest.ruling.top()).extracting(RankingEntry::playerId).containsExactly("script", "honest");
+            assertThat(honest.ruling.top().getFirst().flags()).isNotEmpty();
+            assertThat(honest.ruling.summary().winnerVerified()).isFalse();
+        } else {
+            assertThat(refusal).isEqualTo(RefusalReason.EXCESSIVE_DELAY);
+        }
+    }
+
+    @Test
+    void controlPongLongAfterTheReportedReactionDisprovesIt() {
+        var script = shard.joinPlayer(shard.gatewayA, "script");
+        shard.openQuestion(1, 5000);
+
+        shard.advanceMillis(2500);
+        script.sendAnswer(150);
+        shard.advanceMillis(100);
+
+        assertThat(script.frames).endsWith("refusal EXCESSIVE_DELAY");
+        assertThat(shard.getAnswer(1, "script").judged().evidence().probes().holdMicros())
+                .isBetween(1_400_000L, 2_100_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, refusal EXCESSIVE_DELAY", "true, receipt 150"})
+    void delayAloneRefusesOnlyWithoutADisturbance(boolean paused, String expectedReply) {
+        honest.answersControlPings = false;
+        shard.advanceMillis(5000);
+        shard.openQuestion(1, 5000);
+        shard.now += paused ? 60_000 : 0;
+        shard.advanceMillis(3200);
+        honest.sendAnswer(150);
+        shard.advanceMillis(100);
+
+        assertThat(honest.frames).contains(expectedReply);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, true", "900, false"})
+    void honestWinnerOfACloseRaceIsNotFlagged(int roundTripMillis, boolean expectedVerified) {
+        var winner = shard.joinPlayer(shard.gatewayA, "winner");
+        winner.pongDelayMillis = roundTripMillis;
+        shard.advanceMillis(40_000);
+        shard.openQuestion(1, 600);
+        shard.runAfter(251, () -> honest.sendAnswer(251));
+        shard.runAfter(250 + roundTripMillis, () -> winner.sendAnswer(250));
+        shard.advanceMillis(1200);
+
+        assertThat(honest.ruling.summary().winner()).isEqualTo("winner");
+        assertThat(honest.ruling.top().getFirst().flags()).isEmpty();
+        assertThat(honest.ruling.summary().winnerVerified()).isEqualTo(expectedVerified);
+    }
+
+    private TestConnection prepareScript(Strategy strategy) {
+        // The honest answer is sent last, to keep the question open, and so must not be disproved.
+        honest.answersControlPings = false;
+        var script = shard.joinPlayer(shard.gatewayA, "script");
+        script.scriptDelayMillis = strategy == Strategy.DELAYED_TEXT_PONGS ? 900 : 0;
+        shard.advanceMillis(10_000);
+        switch (strategy) {
+            case LEAVE_BEFORE_QUESTION -> script = replaceConnection(script, true, "session-2");
+            case HEDGE_ON_SLOW_GATEWAY -> shard.joinPlayer(shard.gatewayB, "script");
+            case SIMULATED_OUTAGE -> {
+                script.silent = true;
+                shard.joinSpectators(shard.gatewayA, 3).forEach(connection -> connection.silent = true);
+            }
+            default -> {}
+        }
+        shard.gatewayA.promptsHeld = strategy.name().contains("SLOW_GATEWAY");
+        return script;
+    }
+
+    private TestConnection evadeDetection(Strategy strategy, TestConnection script) {
+        shard.gatewayA.promptsHeld = false;
+        shard.advanceMillis(0);
+        if (strategy.name().endsWith("FAILOVER")) {
+            shard.failOver();
+        } else if (strategy == Strategy.RECONNECT_AND_RESTART) {
+            shard.restartFromSnapshot();
+        }
+        return switch (strategy) {
+            case LEAVE_DURING_QUESTION -> replaceConnection(script, true, "session-1");
+            case RECONNECT, RECONNECT_AND_FAILOVER, RECONNECT_AND_RESTART ->
+                replaceConnection(script, false, "session-1");
+            case RELOAD -> replaceConnection(script, false, "session-2");
+            case SECOND_CONNECTION -> shard.joinPlayer(shard.gatewayB, "script");
+            default -> script;
+        };
+    }
+
+    private TestConnection replaceConnection(TestConnection connection, boolean leaving, String sessionId) {
+        connection.session.onClosed(leaving);
+        return shard.joinPlayer(shard.gatewayA, "script", sessionId);
+    }
+}
