@@ -117,7 +117,8 @@
 
 /**
  * @typedef {{node_id: string, http_url: string, machine: string, zone: string, state: string, replica_count: number,
- *   leader_count: number, player_count: number}} NodeStatus
+ *   leader_count: number, player_count: number, disk_free_bytes: number | null,
+ *   disk_total_bytes: number | null}} NodeStatus
  */
 
 /**
@@ -127,7 +128,8 @@
 
 /**
  * @typedef {{map_version: number, replication_factor: number, control_leader: string | null, control_members: string[],
- *   nodes: NodeStatus[], shards: ShardStatus[], risks: string[]}} ClusterStatus
+ *   nodes: NodeStatus[], shards: ShardStatus[], risks: string[], questions_can_run: boolean, cached: boolean,
+ *   cache_age_ms: number | null}} ClusterStatus
  */
 
 export {};

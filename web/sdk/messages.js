@@ -28,7 +28,7 @@
  * @property {true} [passed]
  */
 
-/** @typedef {{rank: number, player_id: string, reaction_us: number, correct?: boolean}} TopEntry */
+/** @typedef {{rank: number, player_id: string, reaction_us: number, correct?: boolean, choice?: string}} TopEntry */
 
 /**
  * @typedef {object} Ruling
@@ -66,7 +66,11 @@
  * @property {'spectator'} [role]
  */
 
-/** @typedef {{type: 'recap', question: number, prompt: unknown, choice?: string, late?: boolean}} Recap */
+/**
+ * @typedef {{type: 'recap', question: number, prompt: unknown, answer_window_ms: number, choice?: string,
+ *   late?: boolean}} Recap
+ */
+
 /** @typedef {{type: 'move', endpoints: string[]}} Move */
 /** @typedef {{type: 'ping', id: number, next_ms: number}} Ping */
 /** @typedef {{type: 'cutoff', question: number, cutoff_us: number}} Cutoff */

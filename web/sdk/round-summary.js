@@ -6,6 +6,7 @@
  * @typedef {object} RoundSummary
  * @property {number} question
  * @property {unknown} prompt The host's JSON value.
+ * @property {number} answerWindowMs
  * @property {boolean} eligible
  * @property {{choice?: string, reaction_us?: number}} [answer]
  * @property {PassCause} [passCause]
@@ -20,7 +21,8 @@
  */
 export function updateSummary(summary, message) {
   if ('prompt' in message && message.question > (summary?.question ?? 0)) {
-    summary = { question: message.question, prompt: message.prompt, eligible: true };
+    const { question, prompt, answer_window_ms: answerWindowMs } = message;
+    summary = { question, prompt, answerWindowMs, eligible: true };
   }
   if (summary?.question !== message.question) return summary;
   switch (message.type) {

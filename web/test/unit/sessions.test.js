@@ -73,9 +73,16 @@ test('emits a judgement only if its judgement_count is the highest of its questi
 
 test('getRound restores the prompt, choice and late refusal from a recap', (context) => {
   const { player, socket, events } = new FakeBrowser(context).joinPlayer();
-  socket.deliver({ type: 'recap', question: 1, prompt: 'Go', choice: 'b', late: true });
+  socket.deliver({ type: 'recap', question: 1, prompt: 'Go', answer_window_ms: 500, choice: 'b', late: true });
   socket.deliverRuling();
-  const expectedRound = { question: 1, prompt: 'Go', eligible: true, answer: { choice: 'b' }, refusalReason: 'late' };
+  const expectedRound = {
+    question: 1,
+    prompt: 'Go',
+    answerWindowMs: 500,
+    eligible: true,
+    answer: { choice: 'b' },
+    refusalReason: 'late',
+  };
   assert.deepEqual([player.getRound(1), player.getRound(2), events.prompt], [expectedRound, undefined, []]);
 });
 
