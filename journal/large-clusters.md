@@ -77,3 +77,31 @@ The 244 machines for the full size could not be started, so the million-player r
 
 With 50,000 players and 5 rounds, the nodes' threads delayed the 7 workers by 0.9 s at p99, and 2 answers were refused
 after that lag. With the nodes at nice value 10 the lag was 0.25 s, and the run passed.
+
+## Scale measured up to release 0.1.0
+
+Each figure is one run on virtual machines whose network runs through a user-space tunnel on their own cores, and whose
+speed differs by up to a factor of 2. CPU is a share of one core, from `/proc`. Memory includes the committed heap.
+
+| Idle cluster | Machines | Node CPU, median | Node memory | Control leader: CPU, connections |
+|---|---|---|---|---|
+| 10 nodes, defaults | 5 with 2 cores | 3.5% | 285 MB | 4.0%, 13 |
+| 100 nodes, dense profile | 6 with 8 cores | 1.4% to 2.6% by machine | 155 MB | 8.6%, 86 |
+| 1,000 nodes, dense profile | 125 with 2 cores | 1.6% | 157 MB | 21%, 1,003 |
+
+Any other idle node has about 5 connections at each size. Its thread count does not grow either: 48 in the dense profile.
+
+That table and the 1,000-node runs below are from an earlier version. Side by side on a 32-core AMD EPYC VM, 5 default
+nodes sized for 2 cores now idle at 2.1% to 2.3% of a core each, 17% less than that version, and use 302 to 348 MB.
+
+| Run | Result |
+|---|---|
+| Start of the 1,000 nodes | All ready after 57 s |
+| 250,000 players in 4,000 rooms on them, 6 rounds, 84 [load workers](../docs/load-testing.md); one machine's 8 nodes frozen in round 2 | No violation, wrong winner or refused eligible answer. Full replication 85 s after the loss. Service lag p50 / p99 was 416 / 2,544 ms, with an invalid generator lag (p99 27 ms) |
+| 1,000,000 players on 128 two-core machines | **Not achieved.** The only attempt, on an earlier version, saturated servers and workers, and 28% of answers were refused |
+| The same density on 6 machines: 46,875 players, 5 rounds | Passed. Service lag p50 / p99 was 164 / 1,027 ms, with an invalid generator lag (p99 524 ms) |
+| `load --nodes 100` on one shared 32-core machine, over loopback: 50,000 players, 5 rounds | Ready after 27 s. Passed, with 226 MB resident for each node. Service lag p50 / p99 was 215 / 932 ms, with an invalid generator lag (p99 250 ms) |
+
+A rebuild copied 458 MiB at 30 MiB/s to one of 4 two-core nodes on that VM, while 9,000 players answered every 2 s
+(`experiments/replication/measure_rebuild.py`). The median round's p99 service lag was 32 and 31 ms during the copy, and
+34 and 26 ms without it, in the two valid runs. With other jobs on the same cores, the copy added 17 to 26 ms.

@@ -56,3 +56,42 @@ included. What remains is the transport thread (0.6), the Raft threads (0.6) and
 A leader may now pause for 572 ms without an election, not 610 ms. `measure_failover.py` on the first and last variant,
 side by side, showed no election for pauses of 200 and 500 ms in either. The medians were 745 and 766 ms for a silent
 leader (maximum 841 and 1,048 ms), and 256 and 206 ms for a killed one (530 and 565 ms).
+
+## Figures of release 0.1.0
+
+| Event | Time until a new leader has committed: median, maximum |
+|---|---|
+| The leader's process dies, so its port refuses connections | 206 ms, 565 ms |
+| The leader goes silent: a lost machine, a partition or a long pause | 766 ms, 1,048 ms |
+| The leader pauses for 200 ms or 500 ms | No election |
+
+Measured with `experiments/replication/measure_failover.py DIR` on an idle `fairbuzz cluster start --data-dir DIR`, with
+9 kills and 9 pauses of each length, on a busy 32-core AMD EPYC VM. A silent leader is replaced after
+`cluster.election_timeout_ms`, 750 by default.
+
+The time from a room's last answer until a player has the ruling, link delay included, for a fault in the middle of the
+burst of answers. The median is over rooms, and the maximum over players.
+
+| Fault of the primary | Its rooms: median, maximum | Rooms that do not use the node |
+|---|---|---|
+| None | 58 to 60 ms, 111 ms | The same |
+| Paused for 200 ms | 85 ms, 150 ms | 58 ms, 106 ms |
+| Killed, three times | 115 to 283 ms, 349 ms | 58 to 62 ms, 117 ms |
+| Cut off | 729 ms, 799 ms | 59 ms, 105 ms |
+| Paused for 8 s | 675 ms, 751 ms | 58 ms, 103 ms |
+
+The figures are from one run with 6,000 players on a 32-core AMD EPYC VM, and are in its `rooms.csv`:
+
+```sh
+bin/fairbuzz load --workload workloads/failover_cost.json --nodes 6 --server-cpus 0-17 --output DIR
+```
+
+Two cases cost much more. These figures are from the random fault runs, with 3 or 5 nodes on 6 cores:
+
+| Case | Slowest room |
+|---|---|
+| A player vanishes just before a failover, and so cannot be told from one who is reconnecting | Usually 7 to 12 s: the whole grace |
+| All nodes restart, and 5,000 players rejoin | 13 to 27 s with a vanished player, including up to 6 s of downtime. The median room waits 6 to 10 s |
+
+After a restart of three two-core nodes, all client ports were open in 3.0 s, or in 2.3 s with a class archive (medians of
+five runs of `measure_restart.py`).

@@ -1,9 +1,11 @@
 package io.fairbuzz.cli.cluster;
 
+import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,6 +17,7 @@ import picocli.CommandLine.Option;
         description = "Shows nodes, shards, leaders, lag and risks. Exits with 3 if anything is at risk.")
 public final class StatusCommand implements Callable<Integer> {
     private static final int EXIT_AT_RISK = 3;
+    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
 
     @Mixin
     private ClusterAccess access;
@@ -24,7 +27,8 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        try (AdminClient client = new AdminClient(access.resolveOptions())) {
+        HostClientOptions options = access.resolveOptions();
+        try (AdminClient client = new AdminClient(options.withTimeouts(options.attemptTimeout(), RETRY_TIMEOUT))) {
             ClusterStatus status = client.getStatus();
             System.out.println(
                     json
