@@ -1,0 +1,143 @@
+package io.fairbuzz.cli.quiz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.fairbuzz.loadtest.faults.Polling;
+import io.fairbuzz.protocol.host.PlayerGrant;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the files of deploy/ in nginx, on loopback addresses and without TLS. */
+@Tag("slow")
+class NginxIT extends QuizFixture {
+    private static final Path NGINX = Path.of("/usr/sbin/nginx");
+
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private Process nginx;
+    private String proxyAddress;
+
+    @BeforeAll
+    void startNginx(@TempDir Path directory) throws Exception {
+        assumeTrue(Files.exists(NGINX), NGINX + " is not installed");
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            proxyAddress = "127.0.0.1:" + socket.getLocalPort();
+        }
+        String site = Files.readString(Path.of("../deploy/nginx.conf"))
+                .replace("443 ssl", proxyAddress)
+                .replaceAll("ssl_certificate.*", "");
+        for (int index = 0; index < manifest.nodes().size(); index++) {
+            site = site.replace(
+                    "10.0.0." + (index + 1) + ":7400",
+                    URI.create(manifest.nodes().get(index).httpUrl()).getAuthority());
+        }
+        assertThat(site).doesNotContainPattern("(server|listen) (?!127\\.0\\.0\\.1:|\\{)");
+        String localPaths =
+                " access_log off; client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi;"
+                        + " uwsgi_temp_path uwsgi; scgi_temp_path scgi;";
+        String main = Files.readString(Path.of("../deploy/nginx-main.conf"))
+                .replace("/run/nginx.pid", "nginx.pid")
+                .replace(
+                        "/etc/nginx/conf.d/fairbuzz.conf;",
+                        Files.writeString(directory.resolve("site.conf"), site) + ";" + localPaths);
+        Files.writeString(directory.resolve("main.conf"), "daemon off; master_process off;\n" + main);
+        nginx = new ProcessBuilder(NGINX.toString(), "-p", directory.toString(), "-c", "main.conf", "-e", "stderr")
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        Polling.waitUntil(() -> Files.exists(directory.resolve("nginx.pid")), "nginx to start", Duration.ofSeconds(30));
+    }
+
+    @AfterAll
+    void stopNginx() throws InterruptedException {
+        client.shutdownNow();
+        if (nginx != null) {
+            nginx.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void admitsMorePlayersThanTheDefaultConnectionLimit() throws Exception {
+        for (PlayerGrant grant : host.createTokens(
+                        roomId,
+                        IntStream.range(0, 400).mapToObj(index -> "p" + index).toList())
+                .get()) {
+            joinThroughProxy(grant, "/n2");
+        }
+        assertThat(host.getRoom(roomId).get().playerCount()).isEqualTo(400);
+    }
+
+    @Test
+    void passesLongPollsAndPercentEncodedPlayerIds() throws Exception {
+        ScriptedConnection player = joinThroughProxy(
+                host.createTokens(roomId, List.of("a/b?%")).get().getFirst(), "");
+        String questionPath = "/v1/rooms/" + roomId + "/questions/1";
+        host.openQuestion(roomId, 1, QUESTION).get();
+        assertThat(sendRequest("GET", questionPath + "/ruling?wait_ms=1500").statusCode())
+                .isEqualTo(202);
+        player.sendAnswer(1, 1_000_000, "a");
+        awaitRuling(1);
+        for (String prefix : List.of("", "/n3")) {
+            assertThat(sendRequest("GET", prefix + questionPath + "/answers/a%2Fb%3F%25")
+                            .body())
+                    .contains("\"status\":\"ranked\"");
+        }
+    }
+
+    @Test
+    void avoidsAPausedNodeAndRefusesItsOwnRequestsEarly() throws Exception {
+        signalFirstNode("STOP");
+        try {
+            for (int index = 0; index < 6; index++) {
+                assertThat(sendRequest("POST", "/v1/rooms/unknown/tokens").body())
+                        .contains("room_not_found");
+            }
+            HttpResponse<String> refusal = sendRequest("GET", "/n1/v1/play");
+            assertThat(refusal.statusCode()).isEqualTo(503);
+            assertThat(refusal.headers().firstValue("retry-after")).contains("1");
+            assertThat(refusal.body()).contains("\"code\":\"unavailable\"");
+        } finally {
+            signalFirstNode("CONT");
+        }
+    }
+
+    private void signalFirstNode(String signal) throws Exception {
+        String command = "kill -" + signal + " " + manifest.nodes().getFirst().pid();
+        assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+    }
+
+    private ScriptedConnection joinThroughProxy(PlayerGrant grant, String prefix) throws InterruptedException {
+        List<String> endpoints = List.of("ws://" + proxyAddress + prefix + "/v1/play");
+        return ScriptedConnection.joinRoom(
+                client, new PlayerGrant(grant.playerId(), grant.token(), endpoints), 0, "session");
+    }
+
+    /** Each request has a cookie above nginx's default limit, and a timeout below its {@code proxy_read_timeout}. */
+    private HttpResponse<String> sendRequest(String method, String target) throws Exception {
+        return client.send(
+                HttpRequest.newBuilder(URI.create("http://" + proxyAddress + target))
+                        .header("Authorization", "Bearer " + manifest.apiKey())
+                        .header("Cookie", "session=" + "a".repeat(20_000))
+                        .method(
+                                method,
+                                HttpRequest.BodyPublishers.ofString(
+                                        method.equals("POST") ? "{\"player_ids\":[\"a\"]}" : ""))
+                        .timeout(Duration.ofSeconds(10))
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+}
