@@ -3,7 +3,7 @@ info:
   title: Fairbuzz host API
   version: "1"
   description: >-
-    Every node serves every route. Both sides ignore unknown fields, and null in an optional request field means absent.
+    Every node serves every route. A request with an unknown field gets 400, and null in an optional request field means absent.
     protocol.md describes the players' WebSocket at /v1/play.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
@@ -13,12 +13,26 @@ security:
 
 paths:
   /v1/rooms:
+    get:
+      operationId: listRooms
+      summary: List the rooms that are not deleted
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/ListLimit"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RoomPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: createRoom
       summary: Create a room
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/RoomSettings"}}}
       responses:
+        "200":
+          description: A request with this idempotency_key created the room before.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CreatedRoom"}}}
         "201":
           description: The room is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/CreatedRoom"}}}
@@ -33,6 +47,90 @@ paths:
         "200":
           description: The room.
           content: {application/json: {schema: {$ref: "#/components/schemas/Room"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteRoom
+      summary: Close a room and delete its data
+      responses:
+        "204": {description: Every route of the room now returns 410.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/close:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+    post:
+      operationId: closeRoom
+      summary: End all connections and make every outcome final
+      responses:
+        "204": {description: The room is closed.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/players:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+    get:
+      operationId: listPlayers
+      summary: List the invited, joined and banned players
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/ListLimit"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PlayerPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/players/{player_id}:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/PlayerId"
+    delete:
+      operationId: removePlayer
+      summary: End a player's connections and release the seat
+      responses:
+        "204": {description: The player is removed.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/bans/{player_id}:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/PlayerId"
+    put:
+      operationId: banPlayer
+      summary: Remove a player and refuse later joins
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReasonRequest"}}}
+      responses:
+        "204": {description: The ban is durable.}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: liftBan
+      summary: Lift a ban
+      responses:
+        "204": {description: The player may join again.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/questions:
+    post:
+      operationId: openQuestions
+      summary: Open one question in many rooms
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkOpenRequest"}}}
+      responses:
+        "200":
+          description: One result for each room, in request order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkOpenResponse"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+    get:
+      operationId: listQuestions
+      summary: List the questions with their bodies and outcomes
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/ListLimit"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/QuestionPage"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rooms/{room_id}/tokens:
     parameters:
@@ -66,6 +164,78 @@ paths:
           description: The question is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/OpenedQuestion"}}}
         default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getQuestion
+      summary: Read a question's body, and its progress or outcome
+      responses:
+        "200":
+          description: The question.
+          content: {application/json: {schema: {$ref: "#/components/schemas/QuestionState"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}/void:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+    put:
+      operationId: voidQuestion
+      summary: Void an open or ruled question
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReasonRequest"}}}
+      responses:
+        "200":
+          description: The first judgement of this kind stands.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Judgement"}}}
+        "201":
+          description: The judgement is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Judgement"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}/disqualifications/{player_id}:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+      - $ref: "#/components/parameters/PlayerId"
+    put:
+      operationId: disqualifyPlayer
+      summary: Disqualify a player from an open or ruled question
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReasonRequest"}}}
+      responses:
+        "200":
+          description: The first judgement of this kind stands.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Judgement"}}}
+        "201":
+          description: The judgement is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Judgement"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}/outcome:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+    get:
+      operationId: getOutcome
+      summary: Read the winner after all judgements
+      responses:
+        "200":
+          description: The current outcome.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}/answers:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+    get:
+      operationId: listAnswers
+      summary: List every participant of a ruled question, ranked ones first
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/ListLimit"
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AnswerPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/rooms/{room_id}/questions/{question}/ruling:
     parameters:
       - $ref: "#/components/parameters/RoomId"
@@ -87,13 +257,13 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Ruling"}}}
         "202":
           description: The question is still collecting answers.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Ruling"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rooms/{room_id}/questions/{question}/answers/{player_id}:
     parameters:
       - $ref: "#/components/parameters/RoomId"
       - $ref: "#/components/parameters/Question"
-      - {name: player_id, in: path, required: true, schema: {$ref: "#/components/schemas/PlayerId"}}
+      - $ref: "#/components/parameters/PlayerId"
     get:
       operationId: getAnswer
       summary: Read one player's outcome and its evidence
@@ -113,18 +283,33 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/feeds/{id}:
     parameters:
-      - {name: id, in: path, required: true, schema: {type: string}}
+      - $ref: "#/components/parameters/Partition"
     get:
       operationId: readFeed
       summary: Read a partition's rulings in commit order
       parameters:
-        - {name: after, in: query, description: The cursor of the previous page., schema: {type: string}}
+        - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/WaitMs"
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - $ref: "#/components/parameters/FeedLimit"
       responses:
         "200":
-          description: The next rulings, without gaps.
+          description: The next rulings of rooms that are not deleted.
           content: {application/json: {schema: {$ref: "#/components/schemas/FeedPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/feeds/{id}/events:
+    parameters:
+      - $ref: "#/components/parameters/Partition"
+    get:
+      operationId: readFeedEvents
+      summary: Read a partition's rulings, judgements and room events in commit order
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/WaitMs"
+        - $ref: "#/components/parameters/FeedLimit"
+      responses:
+        "200":
+          description: The next events, without gaps.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeedEventPage"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/shards/{shard}/backup:
     parameters:
@@ -222,6 +407,11 @@ components:
   parameters:
     RoomId: {name: room_id, in: path, required: true, schema: {type: string}}
     Question: {name: question, in: path, required: true, schema: {type: integer, format: int32, minimum: 1}}
+    PlayerId: {name: player_id, in: path, required: true, schema: {$ref: "#/components/schemas/PlayerId"}}
+    Partition: {name: id, in: path, required: true, schema: {type: string}}
+    After: {name: after, in: query, description: The next or cursor field of the previous page., schema: {type: string}}
+    ListLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    FeedLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
     WaitMs:
       name: wait_ms
       in: query
@@ -240,13 +430,16 @@ components:
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
     Endpoints: {description: "WebSocket URLs, best first.", type: array, items: {type: string}}
     Flags: {type: array, items: {type: string, enum: [unexplained_delay, unverified_round_trip]}}
-    MeasuredDuration: {description: "Microseconds; null if no process could measure it.", type: [integer, "null"], format: int64}
+    CloseReason: {type: string, description: "all_responded, deadline, players_away, time_limit or voided. A later release may add values."}
     RoomSettings:
       description: min_allowance_ms must not exceed max_link_delay_ms.
       type: object
       properties:
-        min_allowance_ms: {type: integer, minimum: 0, maximum: 30000, default: 1200}
+        min_allowance_ms: {type: integer, minimum: 0, maximum: 30000, default: 1000}
         max_link_delay_ms: {type: integer, minimum: 0, maximum: 30000, default: 3000}
+        name: {type: string, minLength: 1, maxLength: 128}
+        retention_s: {type: integer, minimum: 10, maximum: 315360000}
+        idempotency_key: {type: string, minLength: 1, maxLength: 128}
     CreatedRoom:
       type: object
       required: [room_id]
@@ -264,6 +457,9 @@ components:
         question_open: {type: boolean}
         min_allowance_ms: {type: integer}
         max_link_delay_ms: {type: integer}
+        name: {type: string}
+        retention_s: {type: integer}
+        closed: {type: boolean}
         endpoints: {$ref: "#/components/schemas/Endpoints"}
     TokenRequest:
       type: object
@@ -271,6 +467,7 @@ components:
       properties:
         player_ids: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/PlayerId"}}
         lifetime_s: {type: integer, minimum: 1, maximum: 2592000, default: 86400}
+        role: {type: string, enum: [player, spectator]}
     Tokens:
       type: object
       required: [tokens]
@@ -306,9 +503,14 @@ components:
         room_id: {type: string}
         question: {type: integer}
     Ruling:
+      description: >-
+        A 202 has only status. A 200 has every other field, except that a ruling of release 0.1.0 lacks winner_verified
+        and close_reason. Both share this schema because generated clients parse all successes as one type.
       type: object
-      required: [room_id, question, cutoff_us, winner, ranked_count, digest, ranking]
       properties:
+        status: {type: string, enum: [collecting]}
+        winner_verified: {type: boolean}
+        close_reason: {$ref: "#/components/schemas/CloseReason"}
         room_id: {type: string}
         question: {type: integer}
         cutoff_us: {type: integer, format: int64}
@@ -337,23 +539,27 @@ components:
         evidence: {$ref: "#/components/schemas/Evidence"}
     Evidence:
       description: Has the fields of ObservedAnswer if the player's answer bound.
-      allOf: [{$ref: "#/components/schemas/ObservedAnswer"}]
-      type: object
-      required: [eligible, passed]
-      properties:
-        eligible: {type: boolean}
-        passed: {type: boolean}
-        late_answer: {$ref: "#/components/schemas/ObservedAnswer"}
-        close: {$ref: "#/components/schemas/CloseEvidence"}
+      allOf:
+        - $ref: "#/components/schemas/ObservedAnswer"
+        - type: object
+          required: [eligible, passed]
+          properties:
+            eligible: {type: boolean}
+            passed: {type: boolean}
+            late_answer: {$ref: "#/components/schemas/ObservedAnswer"}
+            close: {$ref: "#/components/schemas/CloseEvidence"}
     ObservedAnswer:
+      description: A duration is null if no process could measure it.
       type: object
       properties:
         reaction_us: {type: integer, format: int64}
         choice: {type: [string, "null"]}
         refusal: {type: [string, "null"]}
-        round_trip_us: {$ref: "#/components/schemas/MeasuredDuration"}
-        min_round_trip_us: {$ref: "#/components/schemas/MeasuredDuration"}
-        arrival_us: {$ref: "#/components/schemas/MeasuredDuration"}
+        round_trip_us: {type: [integer, "null"], format: int64}
+        min_round_trip_us: {type: [integer, "null"], format: int64}
+        arrival_us: {type: [integer, "null"], format: int64}
+        hold_us: {type: [integer, "null"], format: int64}
+        usual_round_trip_us: {type: integer, format: int64}
         predicted_delay_ms: {type: integer}
         unexplained_delay_ms: {type: integer}
         allowance_ms: {type: integer}
@@ -365,11 +571,155 @@ components:
       type: object
       required: [reason, duration_us, deadline_us, silent_count, failover]
       properties:
-        reason: {type: string, enum: [all_responded, deadline, players_away]}
-        duration_us: {$ref: "#/components/schemas/MeasuredDuration"}
-        deadline_us: {$ref: "#/components/schemas/MeasuredDuration"}
+        reason: {$ref: "#/components/schemas/CloseReason"}
+        duration_us: {type: [integer, "null"], format: int64}
+        deadline_us: {type: [integer, "null"], format: int64}
         silent_count: {type: integer}
         failover: {type: boolean}
+    RoomSummary:
+      type: object
+      required: [room_id, name, closed, player_count, last_question, question_open]
+      properties:
+        room_id: {type: string}
+        name: {type: [string, "null"]}
+        closed: {type: boolean}
+        player_count: {type: integer}
+        last_question: {type: integer}
+        question_open: {type: boolean}
+    PlayerState:
+      type: object
+      required: [player_id, presence]
+      properties:
+        player_id: {$ref: "#/components/schemas/PlayerId"}
+        presence: {type: string, description: "invited, present, away, left or banned."}
+        ban_reason: {type: string}
+    RoomPage:
+      type: object
+      required: [rooms, next]
+      properties:
+        rooms: {type: array, items: {$ref: "#/components/schemas/RoomSummary"}}
+        next: {type: [string, "null"]}
+    PlayerPage:
+      type: object
+      required: [players, next]
+      properties:
+        players: {type: array, items: {$ref: "#/components/schemas/PlayerState"}}
+        next: {type: [string, "null"]}
+    QuestionPage:
+      type: object
+      required: [questions, next]
+      properties:
+        questions: {type: array, items: {$ref: "#/components/schemas/QuestionState"}}
+        next: {type: [string, "null"]}
+    AnswerPage:
+      type: object
+      required: [answers, next]
+      properties:
+        answers: {type: array, items: {$ref: "#/components/schemas/PlayerAnswer"}}
+        next: {type: [string, "null"]}
+    ReasonRequest:
+      type: object
+      required: [reason]
+      properties:
+        reason: {type: string, minLength: 1, maxLength: 500}
+    BulkOpenRequest:
+      type: object
+      required: [rooms, body]
+      properties:
+        rooms: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/OpenedQuestion"}}
+        body: {$ref: "#/components/schemas/Question"}
+    BulkOpenResponse:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/BulkOpenResult"}}
+    BulkOpenResult:
+      description: The HTTP status of one opening, with the Problem fields of a failure.
+      type: object
+      required: [room_id, question, status]
+      properties:
+        room_id: {type: string}
+        question: {type: integer}
+        status: {type: integer}
+        code: {type: string}
+        detail: {type: string}
+    QuestionState:
+      description: Has the counts and the age while it is open, and the outcome afterward.
+      type: object
+      required: [room_id, question, open]
+      properties:
+        room_id: {type: string}
+        question: {type: integer}
+        open: {type: boolean}
+        body: {$ref: "#/components/schemas/Question"}
+        answer_count: {type: integer}
+        undecided_count: {type: integer}
+        age_ms: {type: integer, format: int64}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+    PlayerAnswer:
+      type: object
+      required: [player_id, status, evidence]
+      properties:
+        player_id: {$ref: "#/components/schemas/PlayerId"}
+        status: {type: string}
+        reason: {type: string}
+        rank: {type: integer}
+        reaction_us: {type: integer, format: int64}
+        correct: {type: boolean}
+        evidence: {$ref: "#/components/schemas/Evidence"}
+    Judgement:
+      description: Holds the outcome after it. digest and winner are null while the question is open.
+      type: object
+      required: [room_id, question, sequence, kind, player_id, reason, digest, voided, winner, winner_flags, winner_verified]
+      properties:
+        room_id: {type: string}
+        question: {type: integer}
+        sequence: {type: integer}
+        kind: {type: string, description: "void or disqualification."}
+        player_id: {type: [string, "null"]}
+        reason: {type: string}
+        digest: {type: [string, "null"]}
+        voided: {type: boolean}
+        winner: {type: [string, "null"]}
+        winner_flags: {$ref: "#/components/schemas/Flags"}
+        winner_verified: {type: boolean}
+    Outcome:
+      type: object
+      required: [room_id, question, digest, close_reason, ranked_count, voided, winner, winner_flags, winner_verified, judgements]
+      properties:
+        room_id: {type: string}
+        question: {type: integer}
+        digest: {$ref: "#/components/schemas/Digest"}
+        close_reason: {$ref: "#/components/schemas/CloseReason"}
+        ranked_count: {type: integer}
+        voided: {type: boolean}
+        winner: {type: [string, "null"]}
+        winner_flags: {$ref: "#/components/schemas/Flags"}
+        winner_verified: {type: boolean}
+        winner_entry: {anyOf: [{$ref: "#/components/schemas/RankingEntry"}, {type: "null"}]}
+        judgements: {type: array, items: {$ref: "#/components/schemas/Judgement"}}
+    FeedEventPage:
+      type: object
+      required: [events, cursor]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/FeedEvent"}}
+        cursor: {type: string}
+    FeedEvent:
+      type: object
+      required: [position, type, room_id]
+      properties:
+        position: {type: integer, format: int64}
+        type: {type: string, description: "ruling, judgement, room_closed, room_deleted or erased. Ignore any other."}
+        room_id: {type: string}
+        question: {type: integer}
+        digest: {$ref: "#/components/schemas/Digest"}
+        close_reason: {$ref: "#/components/schemas/CloseReason"}
+        voided: {type: boolean}
+        winner: {type: string}
+        winner_flags: {$ref: "#/components/schemas/Flags"}
+        winner_verified: {type: boolean}
+        previous_winner: {type: string}
+        judgement: {$ref: "#/components/schemas/Judgement"}
     FeedPartitions:
       type: object
       required: [partitions]
@@ -389,6 +739,9 @@ components:
         question: {type: integer}
         winner: {type: [string, "null"]}
         digest: {$ref: "#/components/schemas/Digest"}
+        winner_flags: {$ref: "#/components/schemas/Flags"}
+        winner_verified: {type: boolean}
+        close_reason: {$ref: "#/components/schemas/CloseReason"}
     ClusterStatus:
       type: object
       required: [cluster_id, protocol_version, questions_can_run, cached, cache_age_ms, map_version, replication_factor,
@@ -466,4 +819,5 @@ components:
           enum: [invalid_request, invalid_json, invalid_field, unauthorized, read_only_key, route_not_found,
             room_not_found, question_not_found, feed_not_found, node_not_found, method_not_allowed, body_differs,
             previous_question_open, question_out_of_order, room_read_only, drain_refused, not_in_backup, too_large,
-            overloaded, internal_error, unavailable]
+            overloaded, internal_error, unavailable, player_not_found, room_closed, question_open, too_many_judgements,
+            room_deleted]

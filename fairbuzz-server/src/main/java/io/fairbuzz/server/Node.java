@@ -1,5 +1,6 @@
 package io.fairbuzz.server;
 
+import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.server.api.EndpointSelector;
 import io.fairbuzz.server.api.HostApi;
 import io.fairbuzz.server.auth.ClientSecurity;
@@ -21,6 +22,7 @@ import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
 import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.shard.LinkRouter;
+import io.fairbuzz.server.shard.RoomEraser;
 import io.fairbuzz.server.shard.RoutingShardClient;
 import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.storage.RocksStore;
@@ -61,6 +63,8 @@ public final class Node implements AutoCloseable {
     private final int maxConnectionCount;
     private final Duration shutdownTimeout;
     private final Duration warmUpTimeLimit;
+    private final int defaultRetentionSeconds;
+    private final Duration erasureInterval;
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
     private volatile @Nullable ClusterAgent agent;
     private volatile @Nullable NodeWarmUp warmUp;
@@ -76,6 +80,9 @@ public final class Node implements AutoCloseable {
                 "client.max_connections", ClientPortOptions.computeDefaultMaxConnectionCount(), 1, Integer.MAX_VALUE);
         shutdownTimeout = Duration.ofMillis(settings.getInt("node.shutdown_timeout_ms", 30_000, 0, 600_000));
         warmUpTimeLimit = Duration.ofMillis(settings.getInt("node.warm_up_ms", 6_000, 0, 600_000));
+        defaultRetentionSeconds =
+                settings.getInt("storage.retention_s", 0, HostLimits.MIN_RETENTION_S, HostLimits.MAX_RETENTION_S);
+        erasureInterval = Duration.ofSeconds(settings.getInt("storage.erasure_interval_s", 3_600, 1, 30 * 86_400));
         settings.rejectUnknownKeys();
     }
 
@@ -148,9 +155,10 @@ public final class Node implements AutoCloseable {
                 meters));
         boolean restarted = !shards.listStoredShards().isEmpty();
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, cluster, shards));
+        addComponent(new RoomEraser(shards, cluster, shardClient, erasureInterval, meters));
 
-        HostApi hostApi =
-                addComponent(new HostApi(shardClient, cluster, control, transport, security, meters, this::isReady));
+        HostApi hostApi = addComponent(new HostApi(
+                shardClient, cluster, control, transport, security, meters, this::isReady, defaultRetentionSeconds));
         EndpointSelector endpoints = new EndpointSelector(cluster);
         ClientPortOptions portOptions = new ClientPortOptions(
                 clientAddress,

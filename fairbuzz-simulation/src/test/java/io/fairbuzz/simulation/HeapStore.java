@@ -1,30 +1,43 @@
 package io.fairbuzz.simulation;
 
+import io.fairbuzz.core.archive.KeyRange;
 import io.fairbuzz.core.archive.KeyValueStore;
 import io.fairbuzz.core.archive.StoredValue;
-import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A replica's working store. A copy serves as a snapshot. */
-record HeapStore(Map<ByteBuffer, byte[]> values) implements KeyValueStore {
+record HeapStore(TreeMap<byte[], byte[]> values) implements KeyValueStore {
+    HeapStore() {
+        this(new TreeMap<>(Arrays::compareUnsigned));
+    }
+
     HeapStore copy() {
-        return new HeapStore(new HashMap<>(values));
+        return new HeapStore(new TreeMap<>(values));
     }
 
     @Override
     public byte[] get(byte[] key) {
-        return values.get(ByteBuffer.wrap(key));
+        return values.get(key);
     }
 
     @Override
     public void put(byte[] key, byte[] value) {
-        values.put(ByteBuffer.wrap(key), value);
+        values.put(key, value);
     }
 
     @Override
-    public List<StoredValue> scan(byte[] afterKey, int minBytes) {
-        throw new UnsupportedOperationException("the simulation takes no backups");
+    public void delete(byte[] key) {
+        values.remove(key);
+    }
+
+    @Override
+    public void scan(KeyRange range, Predicate<StoredValue> visitor) {
+        for (var entry : values.subMap(range.start(), range.end()).entrySet()) {
+            if (!visitor.test(new StoredValue(entry.getKey(), entry.getValue()))) {
+                return;
+            }
+        }
     }
 }

@@ -3,7 +3,6 @@ package io.fairbuzz.simulation;
 import io.fairbuzz.core.recovery.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** A replica's term, vote, snapshot and log. Appended entries are durable after an fsync, all else at once. */
 final class RaftDisk {
@@ -27,7 +26,7 @@ final class RaftDisk {
     boolean rolledBack;
 
     private final List<Entry> entries = new ArrayList<>();
-    private Snapshot snapshot = new Snapshot(LogPosition.EMPTY, new HeapStore(Map.of()));
+    private Snapshot snapshot = new Snapshot(LogPosition.EMPTY, new HeapStore());
     private long syncedIndex;
 
     /** Returns the durable state and a random prefix of the unsynced entries. */

@@ -1,21 +1,27 @@
 package io.fairbuzz.cli.quiz;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.client.host.HostApiException;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.client.host.HostResponse;
+import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
+import io.fairbuzz.protocol.host.PlayerGrant;
 import io.fairbuzz.protocol.host.QuestionBody;
 import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.host.RulingVerifier;
+import io.fairbuzz.protocol.host.TokenRequest;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,7 +47,9 @@ abstract class QuizFixture {
 
     @BeforeAll
     void startCluster(@TempDir Path directory) throws Exception {
-        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3));
+        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3)
+                .withBasePort(Integer.getInteger("fairbuzz.basePort", LocalClusterOptions.ANY_FREE_PORTS))
+                .withNodeSettings(_ -> getNodeSettings()));
         manifest = cluster.getManifest();
         host = new HostClient(HostClientOptions.of(
                 manifest.nodes().stream()
@@ -69,6 +77,33 @@ abstract class QuizFixture {
     ScriptedConnection joinRoom(String playerId, int endpointIndex, String sessionId) throws Exception {
         return ScriptedConnection.joinRoom(
                 httpClient, host.createTokens(roomId, List.of(playerId)).get().getFirst(), endpointIndex, sessionId);
+    }
+
+    /** Sends the join, and does not wait for its result. */
+    ScriptedConnection connectPlayer(PlayerGrant grant, int endpointIndex, String sessionId) {
+        return ScriptedConnection.sendJoin(httpClient, grant, endpointIndex, sessionId);
+    }
+
+    PlayerGrant createGrant(String playerId, int lifetimeSeconds, String role) throws Exception {
+        return host.createTokens(roomId, new TokenRequest(List.of(playerId), lifetimeSeconds, role))
+                .get()
+                .getFirst();
+    }
+
+    Map<String, String> getNodeSettings() {
+        return Map.of();
+    }
+
+    String getPartition() {
+        return Integer.toString(RoomIds.parseShard(roomId));
+    }
+
+    static void assertProblem(CompletableFuture<?> call, String expectedCode) {
+        assertThatThrownBy(call::join)
+                .cause()
+                .isInstanceOfSatisfying(
+                        HostApiException.class,
+                        failure -> assertThat(failure.getProblem().code()).isEqualTo(expectedCode));
     }
 
     /** Waits for the ruling, and checks it with the offline verifier. */

@@ -21,6 +21,7 @@ final class ScriptedConnection implements WebSocket.Listener {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     final CompletableFuture<Integer> closeCode = new CompletableFuture<>();
+    final CompletableFuture<String> closeReason = new CompletableFuture<>();
     final List<JsonNode> frames = new CopyOnWriteArrayList<>();
 
     private final StringBuilder fragments = new StringBuilder();
@@ -28,11 +29,16 @@ final class ScriptedConnection implements WebSocket.Listener {
 
     static ScriptedConnection joinRoom(HttpClient client, PlayerGrant grant, int endpointIndex, String sessionId)
             throws InterruptedException {
+        ScriptedConnection connection = sendJoin(client, grant, endpointIndex, sessionId);
+        connection.awaitFrame("welcome", 0);
+        return connection;
+    }
+
+    static ScriptedConnection sendJoin(HttpClient client, PlayerGrant grant, int endpointIndex, String sessionId) {
         ScriptedConnection connection = new ScriptedConnection();
         connection.lastWrite = client.newWebSocketBuilder()
                 .buildAsync(URI.create(grant.endpoints().get(endpointIndex)), connection);
         connection.sendFrame(Map.of("type", "join", "token", grant.token(), "session_id", sessionId));
-        connection.awaitFrame("welcome", 0);
         return connection;
     }
 
@@ -101,6 +107,7 @@ final class ScriptedConnection implements WebSocket.Listener {
     @Override
     public CompletionStage<?> onClose(WebSocket socket, int code, String reason) {
         closeCode.complete(code);
+        closeReason.complete(reason);
         return null;
     }
 }

@@ -9,6 +9,7 @@ import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.BackupPage;
+import io.fairbuzz.core.archive.KeyRange;
 import io.fairbuzz.core.archive.KeyValueStore;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.Sha256;
@@ -36,6 +37,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -77,7 +79,12 @@ class StorageScaleIT {
         }
 
         @Override
-        public List<StoredValue> scan(byte[] afterKey, int minBytes) {
+        public void delete(byte[] key) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void scan(KeyRange range, Predicate<StoredValue> visitor) {
             throw new UnsupportedOperationException();
         }
 

@@ -4,46 +4,96 @@ import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.codec.MalformedDataException;
+import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RankingEntry;
-import io.fairbuzz.core.model.RulingSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rooms, closed questions and feed of one shard. One thread owns it, but a closed question never changes, so any thread may call
- * {@link #findRuling} and {@link #readRanking}. The cost of a read does not depend on the size of the room.
+ * The rooms, closed questions and feed of one shard. One thread writes, and any may read. The cost of a read does not depend on the size of the room.
  */
 public final class Archive {
     /** The version of the keys and values, which the live state and each backup record. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     private static final int PAGES_PER_STEP = 32;
-    private static final int EXPORT_PAGE_BYTES = 256 * 1024;
 
     private final KeyValueStore store;
+    private final RoomStore rooms;
+    private final RosterStore roster;
 
     /** Large results, which are stored in steps so that other rooms do not wait. They are read from here until then. */
     private final Queue<ResultWriter> unfinishedWriters = new ArrayDeque<>();
 
     public Archive(KeyValueStore store) {
         this.store = store;
+        this.rooms = new RoomStore(store);
+        this.roster = new RosterStore(store);
     }
 
-    public void putRoom(String roomId, RoomHeader header) {
-        store.put(ArchiveKeys.createRoomKey(roomId), header.encode());
+    /** Reads a version of the stored format, and throws unless this release reads it. */
+    public static int readFormatVersion(String sourceName, BinaryReader reader) {
+        int version = reader.readByte();
+        if (version < 1 || version > FORMAT_VERSION) {
+            throw new MalformedDataException(sourceName + " has format version " + version
+                    + ", but this release reads versions 1 to " + FORMAT_VERSION);
+        }
+        return version;
     }
 
-    public @Nullable RoomHeader findRoom(String roomId) {
-        return findValue(ArchiveKeys.createRoomKey(roomId), RoomHeader::read);
+    public RoomStore getRooms() {
+        return rooms;
+    }
+
+    public RosterStore getRoster() {
+        return roster;
+    }
+
+    public void putQuestionBody(String roomId, int question, QuestionSettings body) {
+        store.put(ArchiveKeys.createQuestionBodyKey(roomId, question), body.encode());
+    }
+
+    /** Returns null if release 0.1.0, which stored no body, made the ruling. */
+    public @Nullable QuestionSettings findQuestionBody(RulingHeader header) {
+        // Replaying its log stores the bodies after a replica's snapshot, so replicas would differ.
+        if (header.summary().closeReason() == null) {
+            return null;
+        }
+        return store.findValue(
+                ArchiveKeys.createQuestionBodyKey(
+                        header.summary().roomId(), header.summary().question()),
+                QuestionSettings::read);
+    }
+
+    public void putJudgement(String roomId, int question, StoredJudgement judgement) {
+        store.put(ArchiveKeys.createJudgementKey(roomId, question, judgement.sequence()), judgement.encode());
+    }
+
+    public StoredJudgement readJudgement(String roomId, int question, int sequence) {
+        return StoredJudgement.read(requireValue(ArchiveKeys.createJudgementKey(roomId, question, sequence)));
+    }
+
+    public List<StoredJudgement> listJudgements(String roomId, int question) {
+        return store.listValues(
+                ArchiveKeys.createJudgementRange(roomId, question), Integer.MAX_VALUE, StoredJudgement::read);
+    }
+
+    /** Returns the outcome before any judgement. */
+    public QuestionOutcome readRuledOutcome(RulingHeader header) {
+        String winnerId = header.summary().winner();
+        PlayerResult winner = winnerId == null ? null : findResult(header, winnerId);
+        return new QuestionOutcome(
+                header.evidence().reason() == CloseEvidence.Reason.VOIDED,
+                winner == null ? null : winner.toRankingEntry(),
+                header.summary().winnerVerified());
     }
 
     /** Records the last question of a seat that is given up. */
@@ -56,10 +106,10 @@ public final class Archive {
     /** Returns the last question of the player's earlier seats, or 0. */
     public int findDeparture(String roomId, String playerId) {
         return Objects.requireNonNullElse(
-                findValue(ArchiveKeys.createDepartureKey(roomId, playerId), BinaryReader::readInt), 0);
+                store.findValue(ArchiveKeys.createDepartureKey(roomId, playerId), BinaryReader::readInt), 0);
     }
 
-    public void putRuling(RulingHeader header, QuestionResults results, long feedPosition) {
+    public void putRuling(RulingHeader header, QuestionResults results) {
         String roomId = header.summary().roomId();
         int question = header.summary().question();
         ResultWriter writer = new ResultWriter(header, results);
@@ -69,9 +119,6 @@ public final class Archive {
             }
         }
         store.put(ArchiveKeys.createHeaderKey(roomId, question), header.encode());
-        store.put(
-                ArchiveKeys.createFeedKey(feedPosition),
-                new BinaryWriter().writeString(roomId).writeNumber(question).toByteArray());
     }
 
     public boolean hasUnfinishedWrites() {
@@ -91,21 +138,27 @@ public final class Archive {
     }
 
     public @Nullable RulingHeader findRuling(String roomId, int question) {
-        return findValue(ArchiveKeys.createHeaderKey(roomId, question), RulingHeader::read);
+        return store.findValue(ArchiveKeys.createHeaderKey(roomId, question), RulingHeader::read);
     }
 
     /** Returns at most {@code limit} ranking entries, from rank {@code offset + 1}. */
     public List<RankingEntry> readRanking(RulingHeader header, int offset, int limit) {
         int end = (int) Math.min(header.summary().rankedCount(), (long) offset + limit);
-        List<RankingEntry> entries = new ArrayList<>();
-        for (int page = offset / ResultPages.PAGE_SIZE; offset + entries.size() < end; page++) {
-            for (PlayerResult result : readPage(header, page)) {
-                if (result.rank() > offset && result.rank() <= end) {
-                    entries.add(result.toRankingEntry());
-                }
-            }
+        return readResults(header, offset, end - offset).stream()
+                .map(PlayerResult::toRankingEntry)
+                .toList();
+    }
+
+    /** Returns at most {@code limit} results from index {@code offset}. The ranked ones come first, in rank order. */
+    public List<PlayerResult> readResults(RulingHeader header, int offset, int limit) {
+        int end = (int) Math.min(header.resultCount(), (long) offset + limit);
+        List<PlayerResult> results = new ArrayList<>();
+        for (int page = offset / ResultPages.PAGE_SIZE; offset + results.size() < end; page++) {
+            int pageStart = page * ResultPages.PAGE_SIZE;
+            results.addAll(readPage(header, page)
+                    .subList(Math.max(0, offset - pageStart), Math.min(ResultPages.PAGE_SIZE, end - pageStart)));
         }
-        return entries;
+        return results;
     }
 
     /** Returns null for a player who was neither seated at the opening nor bound by an answer. */
@@ -129,11 +182,13 @@ public final class Archive {
         return result;
     }
 
-    /** Returns the ruling at a feed position from 1 to the shard's ruling count. */
-    public RulingSummary readFeedEntry(long position) {
-        BinaryReader entry = requireValue(ArchiveKeys.createFeedKey(position));
-        return RulingHeader.read(requireValue(ArchiveKeys.createHeaderKey(entry.readString(), entry.readInt())))
-                .summary();
+    public void putFeedItem(long position, FeedItem item) {
+        store.put(ArchiveKeys.createFeedKey(position), item.encode());
+    }
+
+    /** Requires a position from 1 to the length of the shard's feed. */
+    public FeedItem readFeedItem(long position) {
+        return FeedItem.read(requireValue(ArchiveKeys.createFeedKey(position)));
     }
 
     public void putLateAnswer(String roomId, int question, String playerId, JudgedAnswer judged) {
@@ -141,7 +196,7 @@ public final class Archive {
     }
 
     public @Nullable JudgedAnswer findLateAnswer(String roomId, int question, String playerId) {
-        return findValue(ArchiveKeys.createLateAnswerKey(roomId, question, playerId), JudgedAnswer::read);
+        return store.findValue(ArchiveKeys.createLateAnswerKey(roomId, question, playerId), JudgedAnswer::read);
     }
 
     public void putLiveState(Encodable state) {
@@ -151,30 +206,20 @@ public final class Archive {
                 new BinaryWriter().writeByte(FORMAT_VERSION).writeValue(state).toByteArray());
     }
 
+    /** The value starts with its format version. */
     public @Nullable BinaryReader findLiveState() {
-        return findValue(
-                ArchiveKeys.createLiveStateKey(), reader -> reader.requireVersion("the shard's store", FORMAT_VERSION));
+        return store.findValue(ArchiveKeys.createLiveStateKey(), reader -> reader);
     }
 
-    /** Returns the next page of everything but the live state; an empty page is the last. */
+    /** Returns the next page of a backup; an empty page is the last. */
     public List<StoredValue> exportValues(byte[] afterKey) {
         finishWrites();
-        return store.scan(afterKey, EXPORT_PAGE_BYTES).stream()
-                .filter(Archive::isExportable)
-                .toList();
+        return new BackupTransfer(store, rooms).exportPage(afterKey);
     }
 
     /** Stores exported values and returns the highest feed position among them, or 0. */
     public long importValues(List<StoredValue> values) {
-        long feedPosition = 0;
-        for (StoredValue value : values) {
-            if (!isExportable(value)) {
-                continue;
-            }
-            store.put(value.key(), value.value());
-            feedPosition = Math.max(feedPosition, ArchiveKeys.parseFeedPosition(value.key()));
-        }
-        return feedPosition;
+        return new BackupTransfer(store, rooms).importPage(values);
     }
 
     private @Nullable PlayerResult findInPage(RulingHeader header, int page, String playerId) {
@@ -207,11 +252,6 @@ public final class Archive {
                 .readList(PlayerResult::read);
     }
 
-    private <T> @Nullable T findValue(byte[] key, Function<BinaryReader, T> readValue) {
-        byte[] bytes = store.get(key);
-        return bytes == null ? null : readValue.apply(new BinaryReader(bytes));
-    }
-
     private BinaryReader requireValue(byte[] key) {
         byte[] bytes = store.get(key);
         if (bytes == null) {
@@ -219,10 +259,6 @@ public final class Archive {
                     "the store lacks key=" + HexFormat.of().formatHex(key));
         }
         return new BinaryReader(bytes);
-    }
-
-    private static boolean isExportable(StoredValue value) {
-        return !Arrays.equals(value.key(), ArchiveKeys.createLiveStateKey());
     }
 
     private void finishWrites() {

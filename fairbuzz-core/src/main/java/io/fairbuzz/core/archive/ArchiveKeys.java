@@ -1,9 +1,13 @@
 package io.fairbuzz.core.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import java.nio.ByteBuffer;
+import java.util.List;
 
-/** The keys of stored format 1. A value refers only to values with a greater prefix, so an export in key order is complete. */
+/** The keys of stored formats 1 and 2, which adds those from {@code QUESTION_BODY} to {@code PENDING_ERASURE}. A value refers only to values with a greater prefix, so an export in key order is complete. */
 final class ArchiveKeys {
     private static final byte ROOM = 1;
     private static final byte FEED = 2;
@@ -12,20 +16,36 @@ final class ArchiveKeys {
     private static final byte RESULTS = 5;
     private static final byte INDEX = 6;
     private static final byte DEPARTURE = 7;
+    private static final byte QUESTION_BODY = 8;
+    private static final byte JUDGEMENT = 9;
+    private static final byte PLAYER = 10;
+    private static final byte ROOM_CLAIM = 11;
+    private static final byte EXPIRY = 12;
+    private static final byte RETENTION_CLOCK = 13;
+
+    /** Exported last, so that a backup which lacks part of a room because of its deletion has the tombstone. */
+    private static final byte TOMBSTONE = 125;
+
+    private static final byte PENDING_ERASURE = 126;
     private static final byte LIVE_STATE = 127;
+
+    /** The prefixes of a room's data. The room ID follows each of them. */
+    private static final List<Byte> ROOM_DATA =
+            List.of(ROOM, HEADER, LATE_ANSWER, RESULTS, INDEX, DEPARTURE, QUESTION_BODY, JUDGEMENT, PLAYER);
+
+    static final KeyRange ROOMS = KeyRange.ofPrefix(ROOM);
+    static final KeyRange EXPIRIES = KeyRange.ofPrefix(EXPIRY);
+    static final KeyRange PENDING_ERASURES = KeyRange.ofPrefix(PENDING_ERASURE);
+    static final KeyRange EXPORTED = new KeyRange(new byte[] {ROOM}, new byte[] {PENDING_ERASURE});
 
     private ArchiveKeys() {}
 
     static byte[] createRoomKey(String roomId) {
-        return new BinaryWriter().writeByte(ROOM).writeString(roomId).toByteArray();
+        return startRoomKey(ROOM, roomId).toByteArray();
     }
 
     static byte[] createDepartureKey(String roomId, String playerId) {
-        return new BinaryWriter()
-                .writeByte(DEPARTURE)
-                .writeString(roomId)
-                .writeString(playerId)
-                .toByteArray();
+        return startRoomKey(DEPARTURE, roomId).writeString(playerId).toByteArray();
     }
 
     static byte[] createFeedKey(long position) {
@@ -61,7 +81,82 @@ final class ArchiveKeys {
         return new byte[] {LIVE_STATE};
     }
 
+    static byte[] createQuestionBodyKey(String roomId, int question) {
+        return startQuestionKey(QUESTION_BODY, roomId, question).toByteArray();
+    }
+
+    static byte[] createJudgementKey(String roomId, int question, int sequence) {
+        return startQuestionKey(JUDGEMENT, roomId, question)
+                .writeByte(sequence >> Byte.SIZE)
+                .writeByte(sequence)
+                .toByteArray();
+    }
+
+    static KeyRange createJudgementRange(String roomId, int question) {
+        return KeyRange.ofPrefix(startQuestionKey(JUDGEMENT, roomId, question).toByteArray());
+    }
+
+    /** The player ID has no length before it, so that the keys sort by ID. */
+    static byte[] createPlayerKey(String roomId, String playerId) {
+        return startRoomKey(PLAYER, roomId)
+                .appendBytes(playerId.getBytes(UTF_8))
+                .toByteArray();
+    }
+
+    static byte[] createRoomClaimKey(String keyHash) {
+        return new BinaryWriter().writeByte(ROOM_CLAIM).writeHex(keyHash).toByteArray();
+    }
+
+    static byte[] createExpiryKey(RoomExpiry expiry) {
+        return new BinaryWriter()
+                .writeByte(EXPIRY)
+                .appendBytes(ByteBuffer.allocate(Long.BYTES)
+                        .putLong(expiry.dueTick())
+                        .array())
+                .writeString(expiry.roomId())
+                .toByteArray();
+    }
+
+    static byte[] createRetentionClockKey() {
+        return new byte[] {RETENTION_CLOCK};
+    }
+
+    static byte[] createTombstoneKey(String roomId) {
+        return startRoomKey(TOMBSTONE, roomId).toByteArray();
+    }
+
+    static byte[] createPendingErasureKey(String roomId) {
+        return startRoomKey(PENDING_ERASURE, roomId).toByteArray();
+    }
+
+    static List<KeyRange> createRoomDataRanges(String roomId) {
+        return ROOM_DATA.stream()
+                .map(prefix -> KeyRange.ofPrefix(startRoomKey(prefix, roomId).toByteArray()))
+                .toList();
+    }
+
+    static boolean isRoomData(byte[] key) {
+        return ROOM_DATA.contains(key[0]);
+    }
+
+    /** Requires a key whose prefix is followed by a room ID. */
+    static String parseRoomId(byte[] key) {
+        BinaryReader reader = new BinaryReader(key);
+        reader.readByte();
+        return reader.readString();
+    }
+
+    /** Returns the first key after all that have the prefix and the room ID of {@code key}. */
+    static byte[] skipRoom(byte[] key) {
+        return KeyRange.ofPrefix(startRoomKey(key[0], parseRoomId(key)).toByteArray())
+                .end();
+    }
+
+    private static BinaryWriter startRoomKey(byte prefix, String roomId) {
+        return new BinaryWriter().writeByte(prefix).writeString(roomId);
+    }
+
     private static BinaryWriter startQuestionKey(byte prefix, String roomId, int question) {
-        return new BinaryWriter().writeByte(prefix).writeString(roomId).writeNumber(question);
+        return startRoomKey(prefix, roomId).writeNumber(question);
     }
 }

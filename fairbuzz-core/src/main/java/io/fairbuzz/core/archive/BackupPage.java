@@ -8,9 +8,9 @@ import java.util.List;
 /** A run of one shard's stored values in key order, as a backup holds it. */
 public record BackupPage(List<StoredValue> values) implements Encodable {
     public static BackupPage decode(byte[] bytes) {
-        return new BackupPage(new BinaryReader(bytes)
-                .requireVersion("a backup page", Archive.FORMAT_VERSION)
-                .readList(StoredValue::read));
+        BinaryReader reader = new BinaryReader(bytes);
+        Archive.readFormatVersion("a backup page", reader);
+        return new BackupPage(reader.readList(StoredValue::read));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.link.GatewayStatus;
 import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.link.SessionIdentity;
@@ -11,7 +10,6 @@ import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.core.timing.TimerQueue;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -85,20 +83,14 @@ public final class Gateway {
         this.pacer = new PromptPacer(serviceClock);
     }
 
-    /** Starts a join with a verified token. The caller passes the connection's later frames, and its end, to the result. */
+    /** Starts the join of a player whose token never expires. */
     public PlayerSession joinPlayer(PlayerConnection connection, String roomId, String playerId, String sessionId) {
-        return addSession(
-                connection,
-                new SessionIdentity(
-                        roomId,
-                        playerId,
-                        ByteBuffer.wrap(Sha256.hashText(sessionId)).getLong(),
-                        false));
+        return joinRoom(connection, SessionIdentity.ofPlayer(roomId, playerId, sessionId), Timeouts.NEVER);
     }
 
-    /** Like {@link #joinPlayer}, for a connection without a seat. Any number of them may share {@code spectatorId}. */
+    /** Starts the join of a spectator whose token never expires. */
     public PlayerSession joinSpectator(PlayerConnection connection, String roomId, String spectatorId) {
-        return addSession(connection, new SessionIdentity(roomId, spectatorId, 0, true));
+        return joinRoom(connection, SessionIdentity.ofSpectator(roomId, spectatorId), Timeouts.NEVER);
     }
 
     public void receivePacket(String fromNodeId, int shard, ReplicaPacket packet) {
@@ -188,12 +180,22 @@ public final class Gateway {
         return serviceClock.getPausedMicros();
     }
 
-    private PlayerSession addSession(PlayerConnection connection, SessionIdentity identity) {
+    /** Starts a join with an authentic token, which may have expired. The caller passes the connection's later frames, and its end, to the result. */
+    public PlayerSession joinRoom(PlayerConnection connection, SessionIdentity identity, long tokenExpiresAt) {
         clock.recordFrame(serviceClock.readClock());
         int shard = RoomIds.parseShard(identity.roomId());
         ShardStream stream = streams.computeIfAbsent(shard, this::createStream);
         PlayerSession session = new PlayerSession(
-                ++lastHandle, identity, connection, stream.sender, clock, pingSchedule, timers, stamps, detached -> {
+                ++lastHandle,
+                identity,
+                tokenExpiresAt,
+                connection,
+                stream.sender,
+                clock,
+                pingSchedule,
+                timers,
+                stamps,
+                detached -> {
                     stream.sessions.removeSession(detached);
                     sessions.remove(detached);
                     silenceMonitor.addConnections(-1);

@@ -1,7 +1,9 @@
 package io.fairbuzz.core.gateway;
 
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
 
@@ -28,6 +30,11 @@ public interface PlayerConnection {
 
     /** Consecutive calls for one room pass the same {@code ruling} instance. */
     void sendRuling(SharedRuling ruling, PlayerOutcome outcome);
+
+    /** Only for display, like {@link #sendOutcome}: no answer or ruling depends on it. */
+    default void sendRecap(QuestionRecap recap) {}
+
+    default void sendOutcome(OutcomeNotice notice) {}
 
     void close(DisconnectReason reason);
 }

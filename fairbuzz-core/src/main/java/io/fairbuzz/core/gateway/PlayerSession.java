@@ -9,7 +9,9 @@ import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.SharedRuling;
@@ -36,6 +38,7 @@ public final class PlayerSession {
     final int handle;
     final SessionIdentity identity;
 
+    private final long tokenExpiresAt;
     private final PlayerConnection connection;
     private final StreamSender stream;
     private final GatewayClock clock;
@@ -54,12 +57,14 @@ public final class PlayerSession {
     private int lastRuling;
     private boolean open = true;
     private boolean leaving;
+    private boolean tokenExpiryReported;
     /** Whether the frames that follow the welcome have been sent. Submissions wait for that, to be measured against the prompt. */
     private boolean joinCompleted;
 
     PlayerSession(
             int handle,
             SessionIdentity identity,
+            long tokenExpiresAt,
             PlayerConnection connection,
             StreamSender stream,
             GatewayClock clock,
@@ -69,6 +74,7 @@ public final class PlayerSession {
             Consumer<PlayerSession> onDetached) {
         this.handle = handle;
         this.identity = identity;
+        this.tokenExpiresAt = tokenExpiresAt;
         this.connection = connection;
         this.stream = stream;
         this.clock = clock;
@@ -182,7 +188,10 @@ public final class PlayerSession {
 
     /** Sends the connection's whole state on a new stream. */
     void sendJoin() {
-        stream.sendMessage(new GatewayMessage.Join(handle, identity, settings != null, timeouts.isAway(), lastRuling));
+        long tokenLifetimeMicros =
+                tokenExpiresAt == Timeouts.NEVER ? Timeouts.NEVER : tokenExpiresAt - clock.readClock();
+        stream.sendMessage(new GatewayMessage.Join(
+                handle, identity, settings != null, timeouts.isAway(), lastRuling, tokenLifetimeMicros));
         if (joinCompleted) {
             submissions.forEach(this::sendSubmission);
         }
@@ -228,6 +237,15 @@ public final class PlayerSession {
         JudgedAnswer judged = resume.judged();
         if (current == null) {
             long now = clock.readClock();
+            if (judged != null && resume.newSession()) {
+                SharedPrompt prompt = question.prompt;
+                deliverRecap(new QuestionRecap(
+                        prompt.question(),
+                        prompt.promptJson(),
+                        prompt.answerWindowMicros(),
+                        judged.answer().choice(),
+                        false));
+            }
             if (open && !resume.newSession()) {
                 sendPrompt(question, resume.eligible(), Durations.UNKNOWN);
             } else if (open && resume.elapsedMicros() != Durations.UNKNOWN) {
@@ -271,6 +289,18 @@ public final class PlayerSession {
         lastRuling = ruling.summary().question();
         if (open) {
             connection.sendRuling(ruling, outcome);
+        }
+    }
+
+    void deliverRecap(QuestionRecap recap) {
+        if (open) {
+            connection.sendRecap(recap);
+        }
+    }
+
+    void deliverOutcome(OutcomeNotice notice) {
+        if (open && lastRuling >= notice.question()) {
+            connection.sendOutcome(notice);
         }
     }
 
@@ -318,6 +348,10 @@ public final class PlayerSession {
     private void checkTimeouts() {
         if (!open || settings == null) {
             return;
+        }
+        if (!tokenExpiryReported && clock.getDrainedAt() >= tokenExpiresAt) {
+            tokenExpiryReported = true;
+            stream.sendMessage(new GatewayMessage.ReportTokenExpiry(handle));
         }
         if (timeouts.isDead(settings)) {
             closeConnection(DisconnectReason.IDLE_TIMEOUT);

@@ -103,6 +103,15 @@ final class ShardSessions {
                         session -> withRoom(
                                 session.identity.roomId(),
                                 room -> session.resumeQuestion(requireNonNull(room.question), resume)));
+            case PrimaryMessage.Recap recap ->
+                withSession(recap.handle(), session -> session.deliverRecap(recap.recap()));
+            case PrimaryMessage.Outcome outcome
+            when outcome.handle() == PrimaryMessage.Outcome.ALL_CONNECTIONS ->
+                withRoom(
+                        outcome.notice().roomId(),
+                        room -> room.sessions.forEach(session -> session.deliverOutcome(outcome.notice())));
+            case PrimaryMessage.Outcome outcome ->
+                withSession(outcome.handle(), session -> session.deliverOutcome(outcome.notice()));
             case PrimaryMessage.Cutoff cutoff ->
                 withRoom(cutoff.roomId(), room -> room.lowerCutoff(cutoff.question(), cutoff.cutoffMicros()));
             case PrimaryMessage.Prompt prompt -> withRoom(prompt.roomId(), room -> receivePrompt(room, prompt));

@@ -6,28 +6,41 @@ import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
-import io.fairbuzz.core.model.RulingSummary;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers the read requests from committed state. Only a {@link HostReply.RulingPage} is true for ever; the caller
+ * Answers the read requests from committed state. Only a {@link HostReply.RulingPage} never changes; the caller
  * returns any other reply only if it confirmed the commit index with a quorum before the call.
  */
 public final class HostQueries {
     private final ShardState state;
     private final Archive archive;
     private final boolean readOnly;
+    private final ListQueries lists;
 
-    /** {@code readOnly} marks a restored shard, which cannot know what happened after its backup. */
+    /** Creates an instance that knows the age of no question. */
     public HostQueries(ShardState state, boolean readOnly) {
+        this(state, readOnly, _ -> Durations.UNKNOWN);
+    }
+
+    /**
+     * Creates an instance for one replica.
+     *
+     * @param readOnly marks a restored shard, which cannot know what happened after its backup
+     * @param questionAges by room ID, the age of the open question in microseconds, or {@link Durations#UNKNOWN}
+     */
+    public HostQueries(ShardState state, boolean readOnly, ToLongFunction<String> questionAges) {
         this.state = state;
         this.archive = state.getArchive();
         this.readOnly = readOnly;
+        this.lists = new ListQueries(state, questionAges);
     }
 
     /** Returns whether only the primary can answer {@code request}. */
@@ -36,11 +49,24 @@ public final class HostQueries {
             case HostRequest.CreateRoom _,
                     HostRequest.OpenQuestion _,
                     HostRequest.ReserveTokens _,
+                    HostRequest.ClaimRoomId _,
+                    HostRequest.OpenQuestions _,
+                    HostRequest.Judge _,
+                    HostRequest.SetBan _,
+                    HostRequest.RemovePlayer _,
+                    HostRequest.CloseRoom _,
+                    HostRequest.DeleteRoom _,
+                    HostRequest.AppendEmptyEntry _,
                     HostRequest.ImportValues _ -> true;
             case HostRequest.GetRoom _,
                     HostRequest.GetRuling _,
                     HostRequest.GetAnswer _,
                     HostRequest.GetFeed _,
+                    HostRequest.ListRooms _,
+                    HostRequest.ListPlayers _,
+                    HostRequest.ListQuestions _,
+                    HostRequest.GetQuestion _,
+                    HostRequest.ListAnswers _,
                     HostRequest.ExportValues _ -> false;
         };
     }
@@ -48,23 +74,59 @@ public final class HostQueries {
     /** Returns the page if the ruling is stored. Any thread may call this. */
     public static HostReply.@Nullable RulingPage findRulingPage(Archive archive, HostRequest.GetRuling request) {
         RulingHeader header = archive.findRuling(request.roomId(), request.question());
-        return header == null
-                ? null
-                : new HostReply.RulingPage(
-                        header.summary(), archive.readRanking(header, request.offset(), request.limit()));
+        if (header == null || archive.getRooms().isDeleted(request.roomId())) {
+            return null;
+        }
+        return new HostReply.RulingPage(
+                header.summary(), archive.readRanking(header, request.offset(), request.limit()));
     }
 
+    /** Answers a query on the shard's thread alone. */
     public HostReply answerQuery(HostRequest request, String primaryNodeId) {
+        return startQuery(request, primaryNodeId).runToCompletion();
+    }
+
+    /** For the shard's thread. */
+    public QueryStep startQuery(HostRequest request, String primaryNodeId) {
         return switch (request) {
-            case HostRequest.GetRoom getRoom -> readRoom(getRoom.roomId(), primaryNodeId);
-            case HostRequest.GetRuling getRuling -> readRuling(getRuling);
-            case HostRequest.GetAnswer getAnswer ->
-                readAnswer(getAnswer.roomId(), getAnswer.question(), getAnswer.playerId());
-            case HostRequest.GetFeed getFeed -> readFeed(getFeed.after(), getFeed.limit());
+            case HostRequest.GetRoom read -> new QueryStep.Done(readRoom(read.roomId(), primaryNodeId));
+            case HostRequest.GetRuling read -> new QueryStep.Done(readRuling(read));
+            case HostRequest.GetAnswer read ->
+                new QueryStep.Done(readAnswer(read.roomId(), read.question(), read.playerId()));
+            case HostRequest.GetFeed read -> readFeed(read);
+            case HostRequest.GetQuestion read -> withRoom(read.roomId(), room -> readQuestion(room, read.question()));
+            case HostRequest.ListRooms list -> lists.listRooms(list);
+            case HostRequest.ListPlayers list -> withRoom(list.roomId(), room -> lists.listPlayers(room, list));
+            case HostRequest.ListQuestions list ->
+                withRoom(list.roomId(), room -> lists.listQuestions(room, list.afterQuestion(), list.limit()));
+            case HostRequest.ListAnswers list -> withRoom(list.roomId(), room -> listAnswers(room, list));
             case HostRequest.ExportValues export ->
-                new HostReply.Values(archive.exportValues(HexFormat.of().parseHex(export.afterKey())));
+                new QueryStep.Done(
+                        new HostReply.Values(archive.exportValues(HexFormat.of().parseHex(export.afterKey()))));
             default -> throw new IllegalArgumentException("not a query: " + request);
         };
+    }
+
+    private QueryStep withRoom(String roomId, Function<Room, QueryStep> query) {
+        Room room = state.findRoom(roomId);
+        return room == null ? new QueryStep.Done(createNotFound(roomId)) : query.apply(room);
+    }
+
+    private QueryStep readQuestion(Room room, int number) {
+        if (room.findOpenQuestion(number) != null) {
+            return lists.listQuestions(room, number - 1, 1);
+        }
+        return archive.findRuling(room.getId(), number) == null
+                ? new QueryStep.Done(createNotFound(room.getId()))
+                : lists.listRuledQuestion(room.getId(), number);
+    }
+
+    private QueryStep listAnswers(Room room, HostRequest.ListAnswers request) {
+        if (room.findOpenQuestion(request.question()) != null) {
+            return new QueryStep.Done(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
+        }
+        RulingHeader header = archive.findRuling(room.getId(), request.question());
+        return header == null ? new QueryStep.Done(createNotFound(room.getId())) : lists.listAnswers(header, request);
     }
 
     private HostReply readRoom(String roomId, String primaryNodeId) {
@@ -76,7 +138,9 @@ public final class HostQueries {
                         room.getSettings(),
                         room.getSeats().size(),
                         room.getLastQuestion(),
-                        room.getOpenQuestion() != null);
+                        room.getOpenQuestion() != null,
+                        room.getMetadata(),
+                        room.isClosed());
     }
 
     private HostReply readRuling(HostRequest.GetRuling request) {
@@ -97,35 +161,29 @@ public final class HostQueries {
                             null, participant.eligible(), participant.passed(), participant.judged(), null, null);
         }
         RulingHeader header = archive.findRuling(roomId, number);
-        if (header == null) {
+        if (header == null || archive.getRooms().isDeleted(roomId)) {
             return createNotFound(roomId);
         }
         PlayerResult result = archive.findResult(header, playerId);
         return result == null
                 ? new HostReply.AnswerState(PlayerOutcome.NO_ANSWER, false, false, null, null, header.evidence())
-                : new HostReply.AnswerState(
-                        result.toOutcome(),
-                        result.eligible(),
-                        result.passed(),
-                        result.judged(),
-                        archive.findLateAnswer(roomId, number, playerId),
-                        header.evidence());
+                : new ListedAnswer(result, archive.findLateAnswer(roomId, number, playerId)).toState(header.evidence());
     }
 
-    private HostReply readFeed(long after, int limit) {
-        if (after < 0 || after > state.getRulingCount()) {
-            return new HostReply.Failure(
-                    readOnly ? HostReply.Reason.NOT_IN_BACKUP : HostReply.Reason.CURSOR_OUT_OF_RANGE);
+    private QueryStep readFeed(HostRequest.GetFeed request) {
+        long feedLength = state.getRulingCount();
+        if (request.after() < 0 || request.after() > feedLength) {
+            return new QueryStep.Done(new HostReply.Failure(
+                    readOnly ? HostReply.Reason.NOT_IN_BACKUP : HostReply.Reason.CURSOR_OUT_OF_RANGE));
         }
-        long cursor = Math.min(state.getRulingCount(), after + limit);
-        List<RulingSummary> rulings = new ArrayList<>();
-        for (long position = after + 1; position <= cursor; position++) {
-            rulings.add(archive.readFeedEntry(position));
-        }
-        return new HostReply.FeedPage(rulings, cursor);
+        Supplier<QueryStep> read = () -> new QueryStep.Done(new FeedReader(archive).readPage(request, feedLength));
+        return request.after() == feedLength ? read.get() : new QueryStep.ReadArchive(read);
     }
 
     private HostReply createNotFound(String roomId) {
+        if (archive.getRooms().isDeleted(roomId)) {
+            return new HostReply.Failure(HostReply.Reason.ROOM_DELETED);
+        }
         if (readOnly) {
             return new HostReply.Failure(HostReply.Reason.NOT_IN_BACKUP);
         }

@@ -1,5 +1,10 @@
 package io.fairbuzz.core.host;
 
+import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.RoomClaim;
+import io.fairbuzz.core.archive.RoomMetadata;
+import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
@@ -11,6 +16,7 @@ import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.RulingSummary;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface HostReply extends Encodable {
     /** Returns whether a long poll goes on after this reply. */
     default boolean isWaitingForRuling() {
-        return this instanceof Pending
-                || (this instanceof FeedPage page && page.rulings().isEmpty());
+        return this instanceof Pending || (this instanceof FeedPage page && !page.advanced());
     }
 
     enum Reason {
@@ -40,7 +45,14 @@ public sealed interface HostReply extends Encodable {
         /** No replica could answer in time. A retry is safe. */
         UNAVAILABLE,
         /** A queue is full. A retry is safe. */
-        OVERLOADED
+        OVERLOADED,
+        ROOM_CLOSED,
+        ROOM_DELETED,
+        /** The request needs the ruling of a question that is open. */
+        QUESTION_OPEN,
+        /** The player had no part in the question. */
+        PLAYER_NOT_FOUND,
+        TOO_MANY_JUDGEMENTS
     }
 
     /**
@@ -50,19 +62,6 @@ public sealed interface HostReply extends Encodable {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(1).writeBoolean(retry);
-        }
-    }
-
-    record RoomState(String primary, RoomSettings settings, int playerCount, int lastQuestion, boolean questionOpen)
-            implements HostReply {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(2)
-                    .writeString(primary)
-                    .writeValue(settings)
-                    .writeNumber(playerCount)
-                    .writeNumber(lastQuestion)
-                    .writeBoolean(questionOpen);
         }
     }
 
@@ -116,13 +115,6 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
-    record FeedPage(List<RulingSummary> rulings, long cursor) implements HostReply {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(7).writeList(rulings).writeNumber(cursor);
-        }
-    }
-
     record Failure(Reason reason) implements HostReply {
         @Override
         public void write(BinaryWriter writer) {
@@ -138,16 +130,102 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
+    record RoomState(
+            String primary,
+            RoomSettings settings,
+            int playerCount,
+            int lastQuestion,
+            boolean questionOpen,
+            RoomMetadata metadata,
+            boolean closed)
+            implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(2)
+                    .writeString(primary)
+                    .writeValue(settings)
+                    .writeNumber(playerCount)
+                    .writeNumber(lastQuestion)
+                    .writeBoolean(questionOpen)
+                    .writeValue(metadata)
+                    .writeBoolean(closed);
+        }
+    }
+
+    /** {@code advanced} tells whether {@code cursor} is past that of the request, which it can be without events. */
+    record FeedPage(List<ListedEvent> events, long cursor, boolean advanced) implements HostReply {
+        public List<RulingSummary> rulings() {
+            return events.stream()
+                    .filter(event -> event.item().type() == FeedItem.Type.RULING)
+                    .map(ListedEvent::ruling)
+                    .filter(Objects::nonNull)
+                    .map(RulingHeader::summary)
+                    .toList();
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(7).writeList(events).writeNumber(cursor).writeBoolean(advanced);
+        }
+    }
+
+    record Claimed(RoomClaim claim) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(10).writeValue(claim);
+        }
+    }
+
+    record Replies(List<HostReply> replies) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(11).writeList(replies);
+        }
+    }
+
+    /** The judgement is durable. {@code digest} is that of the ruling, or null while the question is open. */
+    record Judged(
+            boolean retry,
+            StoredJudgement judgement,
+            @Nullable String digest) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(12).writeBoolean(retry).writeValue(judgement).writeString(digest);
+        }
+    }
+
+    record RoomList(List<ListedRoom> rooms, boolean hasMore) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(13).writeList(rooms).writeBoolean(hasMore);
+        }
+    }
+
+    record PlayerList(List<ListedPlayer> players, boolean hasMore) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(14).writeList(players).writeBoolean(hasMore);
+        }
+    }
+
+    record QuestionList(List<ListedQuestion> questions, boolean hasMore) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(15).writeList(questions).writeBoolean(hasMore);
+        }
+    }
+
+    record AnswerList(List<ListedAnswer> answers, CloseEvidence close, boolean hasMore) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(16).writeList(answers).writeValue(close).writeBoolean(hasMore);
+        }
+    }
+
     static HostReply read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Created(reader.readBoolean());
-            case 2 ->
-                new RoomState(
-                        reader.readString(),
-                        RoomSettings.read(reader),
-                        reader.readInt(),
-                        reader.readInt(),
-                        reader.readBoolean());
+
             case 3 -> new TokensReserved(reader.readLong());
             case 4 -> new RulingPage(RulingSummary.read(reader), reader.readList(RankingEntry::read));
             case 5 -> new Pending();
@@ -159,9 +237,27 @@ public sealed interface HostReply extends Encodable {
                         reader.readOptional(JudgedAnswer::read),
                         reader.readOptional(JudgedAnswer::read),
                         reader.readOptional(CloseEvidence::read));
-            case 7 -> new FeedPage(reader.readList(RulingSummary::read), reader.readLong());
+
             case 8 -> new Failure(reader.readEnum(Reason.values()));
             case 9 -> new Values(reader.readList(StoredValue::read));
+            case 2 ->
+                new RoomState(
+                        reader.readString(),
+                        RoomSettings.read(reader),
+                        reader.readInt(),
+                        reader.readInt(),
+                        reader.readBoolean(),
+                        RoomMetadata.read(reader),
+                        reader.readBoolean());
+            case 7 -> new FeedPage(reader.readList(ListedEvent::read), reader.readLong(), reader.readBoolean());
+            case 10 -> new Claimed(RoomClaim.read(reader));
+            case 11 -> new Replies(reader.readList(HostReply::read));
+            case 12 -> new Judged(reader.readBoolean(), StoredJudgement.read(reader), reader.readOptionalString());
+            case 13 -> new RoomList(reader.readList(ListedRoom::read), reader.readBoolean());
+            case 14 -> new PlayerList(reader.readList(ListedPlayer::read), reader.readBoolean());
+            case 15 -> new QuestionList(reader.readList(ListedQuestion::read), reader.readBoolean());
+            case 16 ->
+                new AnswerList(reader.readList(ListedAnswer::read), CloseEvidence.read(reader), reader.readBoolean());
             default -> throw reader.createTagError(HostReply.class);
         };
     }

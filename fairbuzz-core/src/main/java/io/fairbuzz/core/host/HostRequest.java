@@ -1,5 +1,7 @@
 package io.fairbuzz.core.host;
 
+import io.fairbuzz.core.archive.RoomClaim;
+import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
@@ -7,6 +9,7 @@ import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated host API call to one shard. Each may also be answered with {@link HostReply.Failure}.
@@ -22,19 +25,9 @@ public sealed interface HostRequest extends Encodable {
         return switch (this) {
             case GetRuling ruling ->
                 new GetRuling(ruling.roomId(), ruling.question(), ruling.offset(), ruling.limit(), millis);
-            case GetFeed feed -> new GetFeed(feed.after(), feed.limit(), millis);
+            case GetFeed feed -> new GetFeed(feed.after(), feed.limit(), millis, feed.rulingsOnly());
             default -> this;
         };
-    }
-
-    /**
-     * Idempotent. Answered with {@link HostReply.Created}.
-     */
-    record CreateRoom(String roomId, RoomSettings settings) implements HostRequest {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(1).writeString(roomId).writeValue(settings);
-        }
     }
 
     /**
@@ -44,16 +37,6 @@ public sealed interface HostRequest extends Encodable {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(2).writeString(roomId);
-        }
-    }
-
-    /**
-     * Counts tokens, so that a large room can spread over gateways. Answered with {@link HostReply.TokensReserved}.
-     */
-    record ReserveTokens(String roomId, int tokenCount) implements HostRequest {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(3).writeString(roomId).writeNumber(tokenCount);
         }
     }
 
@@ -92,16 +75,6 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /**
-     * {@code after} is the number of rulings already read. Answered with {@link HostReply.FeedPage}.
-     */
-    record GetFeed(long after, int limit, int waitMillis) implements HostRequest {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(7).writeNumber(after).writeNumber(limit).writeNumber(waitMillis);
-        }
-    }
-
     /** Reads the stored values after the hex key {@code afterKey}, for a backup. Answered with {@link HostReply.Values}. */
     record ExportValues(String afterKey) implements HostRequest {
         @Override
@@ -118,19 +91,184 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
+    /** Idempotent. Answered with {@link HostReply.Created}. */
+    record CreateRoom(String roomId, RoomSettings settings, RoomMetadata metadata) implements HostRequest {
+        public CreateRoom(String roomId, RoomSettings settings) {
+            this(roomId, settings, RoomMetadata.NONE);
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(1).writeString(roomId).writeValue(settings).writeValue(metadata);
+        }
+    }
+
+    /** Stores invitations, and counts tokens so that a large room can spread over gateways. Answered with {@link HostReply.TokensReserved}. */
+    record ReserveTokens(String roomId, int tokenCount, List<String> invitedPlayerIds) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(3).writeString(roomId).writeNumber(tokenCount).writeStrings(invitedPlayerIds);
+        }
+    }
+
+    /** {@code after} is the last position already read. Answered with {@link HostReply.FeedPage}. */
+    record GetFeed(long after, int limit, int waitMillis, boolean rulingsOnly) implements HostRequest {
+        public GetFeed(long after, int limit, int waitMillis) {
+            this(after, limit, waitMillis, true);
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(7)
+                    .writeNumber(after)
+                    .writeNumber(limit)
+                    .writeNumber(waitMillis)
+                    .writeBoolean(rulingsOnly);
+        }
+    }
+
+    /** Answered with {@link HostReply.Claimed}, which holds the first claim of {@code keyHash}. */
+    record ClaimRoomId(String keyHash, RoomClaim claim) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(10).writeString(keyHash).writeValue(claim);
+        }
+    }
+
+    /** Answered with {@link HostReply.Replies}, as for one {@link OpenQuestion} each. */
+    record OpenQuestions(List<QuestionId> questions, QuestionSettings settings) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(11).writeList(questions).writeValue(settings);
+        }
+    }
+
+    /** Disqualifies {@code playerId}, or voids the question if that is null. Answered with {@link HostReply.Judged}. */
+    record Judge(String roomId, int question, @Nullable String playerId, String reason) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(12)
+                    .writeString(roomId)
+                    .writeNumber(question)
+                    .writeString(playerId)
+                    .writeString(reason);
+        }
+    }
+
+    /** A null {@code reason} lifts the ban. Answered with {@link HostReply.Created}. */
+    record SetBan(String roomId, String playerId, @Nullable String reason) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(13).writeString(roomId).writeString(playerId).writeString(reason);
+        }
+    }
+
+    /** Answered with {@link HostReply.Created}. */
+    record RemovePlayer(String roomId, String playerId) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(14).writeString(roomId).writeString(playerId);
+        }
+    }
+
+    /** Answered with {@link HostReply.Created}. */
+    record CloseRoom(String roomId) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(15).writeString(roomId);
+        }
+    }
+
+    /** Closes the room first. Answered with {@link HostReply.Created}. */
+    record DeleteRoom(String roomId) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(16).writeString(roomId);
+        }
+    }
+
+    /** Commits an entry without effect, after which a replica can take another snapshot. Answered with {@link HostReply.Created}. */
+    record AppendEmptyEntry() implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(17);
+        }
+    }
+
+    /** Answered with {@link HostReply.RoomList}. */
+    record ListRooms(String afterRoomId, int limit) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(18).writeString(afterRoomId).writeNumber(limit);
+        }
+    }
+
+    /** Answered with {@link HostReply.PlayerList}. */
+    record ListPlayers(String roomId, String afterPlayerId, int limit) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(19).writeString(roomId).writeString(afterPlayerId).writeNumber(limit);
+        }
+    }
+
+    /** Answered with {@link HostReply.QuestionList}. */
+    record ListQuestions(String roomId, int afterQuestion, int limit) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(20).writeString(roomId).writeNumber(afterQuestion).writeNumber(limit);
+        }
+    }
+
+    /** Answered with a {@link HostReply.QuestionList} of one question. */
+    record GetQuestion(String roomId, int question) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(21).writeString(roomId).writeNumber(question);
+        }
+    }
+
+    /** Answered with {@link HostReply.AnswerList}. */
+    record ListAnswers(String roomId, int question, int offset, int limit) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(22)
+                    .writeString(roomId)
+                    .writeNumber(question)
+                    .writeNumber(offset)
+                    .writeNumber(limit);
+        }
+    }
+
     static HostRequest read(BinaryReader reader) {
         return switch (reader.readByte()) {
-            case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
             case 2 -> new GetRoom(reader.readString());
-            case 3 -> new ReserveTokens(reader.readString(), reader.readInt());
+
             case 4 -> new OpenQuestion(reader.readString(), reader.readInt(), QuestionSettings.read(reader));
             case 5 ->
                 new GetRuling(
                         reader.readString(), reader.readInt(), reader.readInt(), reader.readInt(), reader.readInt());
             case 6 -> new GetAnswer(reader.readString(), reader.readInt(), reader.readString());
-            case 7 -> new GetFeed(reader.readLong(), reader.readInt(), reader.readInt());
+
             case 8 -> new ExportValues(reader.readHex());
             case 9 -> new ImportValues(reader.readList(StoredValue::read));
+            case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));
+            case 3 ->
+                new ReserveTokens(reader.readString(), reader.readInt(), reader.readList(BinaryReader::readString));
+            case 7 -> new GetFeed(reader.readLong(), reader.readInt(), reader.readInt(), reader.readBoolean());
+            case 10 -> new ClaimRoomId(reader.readString(), RoomClaim.read(reader));
+            case 11 -> new OpenQuestions(reader.readList(QuestionId::read), QuestionSettings.read(reader));
+            case 12 ->
+                new Judge(reader.readString(), reader.readInt(), reader.readOptionalString(), reader.readString());
+            case 13 -> new SetBan(reader.readString(), reader.readString(), reader.readOptionalString());
+            case 14 -> new RemovePlayer(reader.readString(), reader.readString());
+            case 15 -> new CloseRoom(reader.readString());
+            case 16 -> new DeleteRoom(reader.readString());
+            case 17 -> new AppendEmptyEntry();
+            case 18 -> new ListRooms(reader.readString(), reader.readInt());
+            case 19 -> new ListPlayers(reader.readString(), reader.readString(), reader.readInt());
+            case 20 -> new ListQuestions(reader.readString(), reader.readInt(), reader.readInt());
+            case 21 -> new GetQuestion(reader.readString(), reader.readInt());
+            case 22 -> new ListAnswers(reader.readString(), reader.readInt(), reader.readInt(), reader.readInt());
             default -> throw reader.createTagError(HostRequest.class);
         };
     }

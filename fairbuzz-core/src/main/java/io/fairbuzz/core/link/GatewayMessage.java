@@ -18,7 +18,13 @@ public sealed interface GatewayMessage extends Encodable {
      * @param welcomed whether this repeats a completed join, which must not displace another session
      * @param lastRuling the last question whose ruling the connection has received, or 0
      */
-    record Join(int handle, SessionIdentity identity, boolean welcomed, boolean away, int lastRuling)
+    record Join(
+            int handle,
+            SessionIdentity identity,
+            boolean welcomed,
+            boolean away,
+            int lastRuling,
+            long tokenLifetimeMicros)
             implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
@@ -27,7 +33,8 @@ public sealed interface GatewayMessage extends Encodable {
                     .writeValue(identity)
                     .writeBoolean(welcomed)
                     .writeBoolean(away)
-                    .writeNumber(lastRuling);
+                    .writeNumber(lastRuling)
+                    .writeNumber(tokenLifetimeMicros);
         }
     }
 
@@ -91,6 +98,13 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    record ReportTokenExpiry(int handle) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(20).writeNumber(handle);
+        }
+    }
+
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 ->
@@ -99,7 +113,8 @@ public sealed interface GatewayMessage extends Encodable {
                         SessionIdentity.read(reader),
                         reader.readBoolean(),
                         reader.readBoolean(),
-                        reader.readInt());
+                        reader.readInt(),
+                        reader.readLong());
             case 2 ->
                 new SubmitAnswer(
                         reader.readInt(),
@@ -114,6 +129,7 @@ public sealed interface GatewayMessage extends Encodable {
                         reader.readInt(), reader.readInt(), reader.readBoolean(), reader.readLong(), reader.readLong());
             case 5 -> new ReportAway(reader.readInt(), reader.readBoolean(), reader.readLong());
             case 6 -> new Detach(reader.readInt(), reader.readBoolean());
+            case 20 -> new ReportTokenExpiry(reader.readInt());
             default -> throw reader.createTagError(GatewayMessage.class);
         };
     }

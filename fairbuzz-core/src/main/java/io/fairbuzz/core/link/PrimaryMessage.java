@@ -5,7 +5,9 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.SharedRuling;
@@ -129,6 +131,23 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
+    record Recap(int handle, QuestionRecap recap) implements PrimaryMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(20).writeNumber(handle).writeValue(recap);
+        }
+    }
+
+    record Outcome(int handle, OutcomeNotice notice) implements PrimaryMessage {
+        /** As {@code handle}, addresses every connection of the room. */
+        public static final int ALL_CONNECTIONS = 0;
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(21).writeNumber(handle).writeValue(notice);
+        }
+    }
+
     static PrimaryMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Welcome(reader.readInt(), RoomSettings.read(reader));
@@ -152,6 +171,8 @@ public sealed interface PrimaryMessage extends Encodable {
             case 5 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong());
             case 6 -> new Reply(reader.readInt(), reader.readInt(), reader.readOptionalEnum(RefusalReason.values()));
             case 7 -> new Ruling(SharedRuling.read(reader), reader.readList(RulingRecipient::read));
+            case 20 -> new Recap(reader.readInt(), QuestionRecap.read(reader));
+            case 21 -> new Outcome(reader.readInt(), OutcomeNotice.read(reader));
             default -> throw reader.createTagError(PrimaryMessage.class);
         };
     }

@@ -7,9 +7,11 @@ import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.timing.DelayFlags;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,10 @@ final class AnswerBuffer {
     private final Map<String, Integer> indexesByPlayer = new HashMap<>();
     private final BitSet incorrect = new BitSet();
     private final BitSet unverified = new BitSet();
+    /** Holds each distinct choice once, so that reading {@link #choices} misses no cache. */
+    private final Map<String, String> distinctChoices = new HashMap<>();
+
+    private final List<@Nullable String> choices = new ArrayList<>();
     private int[] offsets = new int[16];
     private int[] reactionsMicros = new int[16];
     private int[] unexplainedMicros = new int[16];
@@ -52,6 +58,8 @@ final class AnswerBuffer {
                         evidence.probes()),
                 0,
                 Integer.MAX_VALUE);
+        String choice = judged.answer().choice();
+        choices.add(choice == null ? null : distinctChoices.computeIfAbsent(choice, key -> key));
         incorrect.set(index, Boolean.FALSE.equals(correct));
         unverified.set(index, evidence.maxRoundTripMicros() == Durations.UNKNOWN);
         indexesByPlayer.put(participant.playerId(), index);
@@ -74,6 +82,11 @@ final class AnswerBuffer {
 
     int getUnexplainedMicros(int index) {
         return unexplainedMicros[index];
+    }
+
+    @Nullable
+    String getChoice(int index) {
+        return choices.get(index);
     }
 
     boolean isIncorrect(int index) {

@@ -1,5 +1,8 @@
 package io.fairbuzz.core.log;
 
+import io.fairbuzz.core.archive.RoomClaim;
+import io.fairbuzz.core.archive.RoomExpiry;
+import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
@@ -9,18 +12,12 @@ import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One decision in a shard's log. Tags and field order are part of the stored format.
  */
 public sealed interface LogRecord extends Encodable {
-
-    record CreateRoom(String roomId, RoomSettings settings) implements LogRecord {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(1).writeString(roomId).writeValue(settings);
-        }
-    }
 
     /**
      * Creates the seat, or gives it to a new session.
@@ -154,6 +151,94 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    record CreateRoom(String roomId, RoomSettings settings, RoomMetadata metadata) implements LogRecord {
+        public CreateRoom(String roomId, RoomSettings settings) {
+            this(roomId, settings, RoomMetadata.NONE);
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(20).writeString(roomId).writeValue(settings).writeValue(metadata);
+        }
+    }
+
+    /** Binds an idempotency key, unless it is bound. The room may belong to another shard. */
+    record ClaimRoomId(String keyHash, RoomClaim claim) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(21).writeString(keyHash).writeValue(claim);
+        }
+    }
+
+    record InvitePlayers(String roomId, List<String> playerIds) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(22).writeString(roomId).writeStrings(playerIds);
+        }
+    }
+
+    /** A null {@code reason} lifts the ban. The primary releases the seat afterward. */
+    record SetBan(String roomId, String playerId, @Nullable String reason) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(23).writeString(roomId).writeString(playerId).writeString(reason);
+        }
+    }
+
+    /** Removes the roster entry. The primary releases the seat afterward. */
+    record RemovePlayer(String roomId, String playerId) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(24).writeString(roomId).writeString(playerId);
+        }
+    }
+
+    /** Disqualifies {@code playerId}, or voids the question if that is null. */
+    record Judge(String roomId, int question, @Nullable String playerId, String reason) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(25)
+                    .writeString(roomId)
+                    .writeNumber(question)
+                    .writeString(playerId)
+                    .writeString(reason);
+        }
+    }
+
+    /** Requires that no question is open. The primary releases the seats afterward. {@code appendsToFeed} is false in a restored shard, because the original cluster has used its further feed positions. */
+    record CloseRoom(String roomId, boolean appendsToFeed) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(26).writeString(roomId).writeBoolean(appendsToFeed);
+        }
+    }
+
+    /** Requires a closed room. */
+    record DeleteRoom(String roomId, boolean appendsToFeed) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(27).writeString(roomId).writeBoolean(appendsToFeed);
+        }
+    }
+
+    /** At least {@link #TICK_SECONDS} have passed since the previous record of this type. */
+    record AdvanceRetentionClock() implements LogRecord {
+        public static final int TICK_SECONDS = 10;
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(28);
+        }
+    }
+
+    /** Takes effect, and closes the room, if its retention period has ended. Schedules the next check in any case. */
+    record CheckExpiry(RoomExpiry expiry, boolean appendsToFeed) implements LogRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(29).writeValue(expiry).writeBoolean(appendsToFeed);
+        }
+    }
+
     static LogRecord read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
@@ -174,6 +259,17 @@ public sealed interface LogRecord extends Encodable {
                         reader.readString(), reader.readInt(), reader.readString(), reader.readBoolean());
             case 12 -> Ruling.read(reader, 2);
             case 13 -> new MarkClock(reader.readLong(), reader.readLong());
+            case 20 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));
+            case 21 -> new ClaimRoomId(reader.readString(), RoomClaim.read(reader));
+            case 22 -> new InvitePlayers(reader.readString(), reader.readList(BinaryReader::readString));
+            case 23 -> new SetBan(reader.readString(), reader.readString(), reader.readOptionalString());
+            case 24 -> new RemovePlayer(reader.readString(), reader.readString());
+            case 25 ->
+                new Judge(reader.readString(), reader.readInt(), reader.readOptionalString(), reader.readString());
+            case 26 -> new CloseRoom(reader.readString(), reader.readBoolean());
+            case 27 -> new DeleteRoom(reader.readString(), reader.readBoolean());
+            case 28 -> new AdvanceRetentionClock();
+            case 29 -> new CheckExpiry(RoomExpiry.read(reader), reader.readBoolean());
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

@@ -43,11 +43,13 @@ public final class Ranking implements QuestionResults {
         for (int position = 0; position < summary.rankedCount(); position++) {
             ranks[order[position]] = position + 1;
         }
+        PlayerResult winner = summary.winner() == null ? null : findResult(summary.winner());
         this.shared = new SharedRuling(
                 summary,
                 IntStream.range(0, Math.min(summary.rankedCount(), RulingSummary.TOP_COUNT))
                         .mapToObj(position -> getResult(position).toRankingEntry())
-                        .toList());
+                        .toList(),
+                winner == null ? null : winner.toRankingEntry());
     }
 
     public static Ranking compute(String roomId, Question question, CloseEvidence.Reason closeReason, int format) {
@@ -66,9 +68,7 @@ public final class Ranking implements QuestionResults {
 
     /** Returns {@link Long#MAX_VALUE} if nobody won. */
     public long getWinnerReactionMicros() {
-        String winnerId = shared.summary().winner();
-        PlayerResult winner = winnerId == null ? null : findResult(winnerId);
-        return winner == null ? Long.MAX_VALUE : winner.toOutcome().reactionMicros();
+        return shared.winner() == null ? Long.MAX_VALUE : shared.winner().reactionMicros();
     }
 
     /** Each access decodes its element. */
@@ -92,7 +92,15 @@ public final class Ranking implements QuestionResults {
     public @Nullable PlayerOutcome findOutcome(String playerId, int answerIndex) {
         int index = answerIndex >= 0 ? answerIndex : answers.findIndex(playerId);
         if (index >= 0 && ranks[index] > 0) {
-            return new PlayerOutcome(ranks[index], answers.getReactionMicros(index), null);
+            Boolean correct = question.getSettings().correctChoices() == null ? null : !answers.isIncorrect(index);
+            return new PlayerOutcome(
+                    ranks[index],
+                    answers.getReactionMicros(index),
+                    null,
+                    answers.getChoice(index),
+                    correct,
+                    true,
+                    false);
         }
         PlayerResult result = findResult(playerId);
         return result == null ? null : result.toOutcome();

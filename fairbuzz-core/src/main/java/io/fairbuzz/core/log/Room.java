@@ -1,6 +1,10 @@
 package io.fairbuzz.core.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.archive.RoomHeader;
+import io.fairbuzz.core.archive.RoomMetadata;
+import io.fairbuzz.core.archive.RoomStore;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
@@ -34,6 +38,18 @@ public final class Room implements Encodable {
         return header.settings();
     }
 
+    public RoomMetadata getMetadata() {
+        return header.metadata();
+    }
+
+    public boolean isClosed() {
+        return header.closed();
+    }
+
+    public boolean wasJudgedWhileOpen(int question) {
+        return header.lastJudgedWhileOpen() == question;
+    }
+
     public int getLastRuled() {
         return header.lastRuled();
     }
@@ -59,8 +75,18 @@ public final class Room implements Encodable {
         return seats.get(playerId);
     }
 
-    static Room read(BinaryReader reader) {
-        Room room = new Room(reader.readString(), RoomHeader.read(reader));
+    boolean isIdle() {
+        return seats.isEmpty() && openQuestion == null;
+    }
+
+    static Room read(BinaryReader reader, int formatVersion, RoomStore rooms) {
+        String id = reader.readString();
+        if (formatVersion == 1) {
+            // Format 1 repeats the stored header.
+            RoomSettings.read(reader);
+            reader.readInt();
+        }
+        Room room = new Room(id, requireNonNull(rooms.findHeader(id), id));
         reader.readList(Seat::read).forEach(seat -> room.seats.put(seat.playerId(), seat));
         room.openQuestion = reader.readOptional(Question::read);
         return room;
@@ -68,6 +94,6 @@ public final class Room implements Encodable {
 
     @Override
     public void write(BinaryWriter writer) {
-        writer.writeString(id).writeValue(header).writeList(seats.values()).writeOptional(openQuestion);
+        writer.writeString(id).writeList(seats.values()).writeOptional(openQuestion);
     }
 }

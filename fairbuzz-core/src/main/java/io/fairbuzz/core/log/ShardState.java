@@ -1,7 +1,9 @@
 package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.RoomHeader;
+import io.fairbuzz.core.archive.RosterStore;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.model.RefusalReason;
@@ -12,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,28 +24,38 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardState {
     private final Archive archive;
+    private final Feed feed;
+    private final RoomLifecycle lifecycle;
+    private final Judgements judgements;
 
     /** The rooms with a seat or an open question. All others exist only in the archive. */
     private final Map<String, Room> liveRooms = new LinkedHashMap<>();
 
-    private long rulingCount;
     private int seatCount;
     private int openQuestionCount;
 
     /** Resumes from the last {@link #saveLiveState}, after which the store must not have been written. */
     public ShardState(Archive archive) {
         this.archive = archive;
+        this.feed = new Feed(archive);
+        this.lifecycle = new RoomLifecycle(archive.getRooms(), feed);
+        this.judgements = new Judgements(archive, feed, lifecycle);
         BinaryReader reader = archive.findLiveState();
         if (reader != null) {
-            rulingCount = reader.readLong();
-            reader.readList(Room::read).forEach(room -> liveRooms.put(room.getId(), room));
+            int formatVersion = Archive.readFormatVersion("the shard's store", reader);
+            feed.extendTo(reader.readLong());
+            reader.readList(source -> Room.read(source, formatVersion, archive.getRooms()))
+                    .forEach(room -> liveRooms.put(room.getId(), room));
             liveRooms.values().forEach(room -> countRoom(room, 1));
+            if (formatVersion == 1) {
+                liveRooms.values().forEach(this::migrateRoom);
+            }
         }
     }
 
     /** Writes the heap state to the store, which is then a complete snapshot. */
     public void saveLiveState() {
-        archive.putLiveState(writer -> writer.writeNumber(rulingCount).writeList(liveRooms.values()));
+        archive.putLiveState(writer -> writer.writeNumber(feed.getLength()).writeList(liveRooms.values()));
     }
 
     /** Applies a committed record and returns whether it took effect. */
@@ -53,7 +66,7 @@ public final class ShardState {
     /** Like {@link #applyRecord(LogRecord)}. Through {@code ranker}, the primary supplies the ranking that it has computed already. */
     public boolean applyRecord(LogRecord record, BiFunction<LogRecord.Ruling, Question, Ranking> ranker) {
         return switch (record) {
-            case LogRecord.CreateRoom create -> createRoom(create);
+            case LogRecord.CreateRoom create -> lifecycle.createRoom(create);
             case LogRecord.SeatPlayer seat -> updateRoom(seat.roomId(), room -> seatPlayer(room, seat));
             case LogRecord.MarkPresence mark ->
                 updateRoom(
@@ -77,9 +90,30 @@ public final class ShardState {
             case LogRecord.ConfirmLeadership _ -> false;
             case LogRecord.MarkClock _ -> true;
             case LogRecord.ImportValues values -> {
-                rulingCount = Math.max(rulingCount, archive.importValues(values.values()));
+                feed.extendTo(archive.importValues(values.values()));
                 yield true;
             }
+            case LogRecord.ClaimRoomId claim -> lifecycle.claimRoomId(claim);
+            case LogRecord.InvitePlayers invite ->
+                updateRoster(
+                        invite.roomId(),
+                        roster -> invite.playerIds()
+                                .forEach(playerId -> roster.addInvitation(invite.roomId(), playerId)));
+            case LogRecord.SetBan ban ->
+                updateRoster(ban.roomId(), roster -> roster.setBan(ban.roomId(), ban.playerId(), ban.reason()));
+            case LogRecord.RemovePlayer remove ->
+                updateRoster(remove.roomId(), roster -> roster.removePlayer(remove.roomId(), remove.playerId()));
+            case LogRecord.Judge judge ->
+                updateRoom(judge.roomId(), room -> !room.isClosed() && judgements.addJudgement(room, judge));
+            case LogRecord.CloseRoom close ->
+                updateRoom(close.roomId(), room -> lifecycle.closeRoom(room, close.appendsToFeed()));
+            case LogRecord.DeleteRoom delete -> deleteRoom(delete);
+            case LogRecord.AdvanceRetentionClock _ -> {
+                lifecycle.advanceClock();
+                yield true;
+            }
+            case LogRecord.CheckExpiry check ->
+                lifecycle.checkExpiry(findRoom(check.expiry().roomId()), check);
         };
     }
 
@@ -88,8 +122,13 @@ public final class ShardState {
         if (room != null) {
             return room;
         }
-        RoomHeader header = archive.findRoom(roomId);
+        RoomHeader header = archive.getRooms().findHeader(roomId);
         return header == null ? null : new Room(roomId, header);
+    }
+
+    /** Returns null unless the room has a seat or an open question. Reads no store. */
+    public @Nullable Room findLiveRoom(String roomId) {
+        return liveRooms.get(roomId);
     }
 
     public @Nullable Question findOpenQuestion(String roomId, int number) {
@@ -97,14 +136,14 @@ public final class ShardState {
         return room == null ? null : room.findOpenQuestion(number);
     }
 
-    /** Returns the ruling of the last closed question that can have opened while the player had a seat. */
-    public @Nullable RulingHeader findLastRuling(Room room, String playerId) {
+    /** Returns the last ruled question that can have opened while the player had a seat, or 0. */
+    public int findLastRuledQuestion(Room room, String playerId) {
         Seat seat = room.findSeat(playerId);
         int question = room.getLastRuled();
         if (question > 0 && (seat == null || seat.firstQuestion() > question)) {
             question = Math.min(question, archive.findDeparture(room.getId(), playerId));
         }
-        return question == 0 ? null : archive.findRuling(room.getId(), question);
+        return question;
     }
 
     public Collection<Room> getLiveRooms() {
@@ -123,16 +162,36 @@ public final class ShardState {
         return archive;
     }
 
-    /** Returns the feed position of the last ruling. */
+    /** Returns the last position of the feed, which also counts judgements and room events. */
     public long getRulingCount() {
-        return rulingCount;
+        return feed.getLength();
     }
 
-    private boolean createRoom(LogRecord.CreateRoom create) {
-        if (findRoom(create.roomId()) != null) {
+    /** Stores what format 1 held only in the live state. */
+    private void migrateRoom(Room room) {
+        room.seats.keySet().forEach(playerId -> archive.getRoster().markJoined(room.getId(), playerId));
+        if (room.openQuestion != null) {
+            archive.putQuestionBody(room.getId(), room.openQuestion.getNumber(), room.openQuestion.getSettings());
+        }
+    }
+
+    private boolean updateRoster(String roomId, Consumer<RosterStore> update) {
+        return updateRoom(roomId, room -> {
+            if (!room.isClosed()) {
+                update.accept(archive.getRoster());
+            }
+            return !room.isClosed();
+        });
+    }
+
+    private boolean deleteRoom(LogRecord.DeleteRoom delete) {
+        Room room = findRoom(delete.roomId());
+        if (room == null || !room.isClosed()) {
             return false;
         }
-        archive.putRoom(create.roomId(), new RoomHeader(create.settings(), 0));
+        countRoom(room, -1);
+        liveRooms.remove(room.getId());
+        lifecycle.deleteRoom(room.getId(), delete.appendsToFeed());
         return true;
     }
 
@@ -144,8 +203,11 @@ public final class ShardState {
         countRoom(room, -1);
         boolean effective = update.test(room);
         countRoom(room, 1);
-        if (room.seats.isEmpty() && room.openQuestion == null) {
+        if (room.isIdle()) {
             liveRooms.remove(roomId);
+            if (effective) {
+                lifecycle.recordActivity(room);
+            }
         } else {
             liveRooms.putIfAbsent(room.getId(), room);
         }
@@ -157,7 +219,8 @@ public final class ShardState {
         openQuestionCount += room.openQuestion == null ? 0 : sign;
     }
 
-    private static boolean seatPlayer(Room room, LogRecord.SeatPlayer record) {
+    private boolean seatPlayer(Room room, LogRecord.SeatPlayer record) {
+        archive.getRoster().markJoined(room.getId(), record.playerId());
         room.seats.compute(
                 record.playerId(),
                 (playerId, seat) -> seat == null
@@ -174,11 +237,12 @@ public final class ShardState {
         return seat != null;
     }
 
-    private static boolean openQuestion(Room room, LogRecord.OpenQuestion open) {
-        if (room.openQuestion != null || open.question() != room.getLastRuled() + 1) {
+    private boolean openQuestion(Room room, LogRecord.OpenQuestion open) {
+        if (room.isClosed() || room.openQuestion != null || open.question() != room.getLastRuled() + 1) {
             return false;
         }
         room.openQuestion = Question.open(open.question(), open.settings(), room.seats.values());
+        archive.putQuestionBody(room.getId(), open.question(), open.settings());
         return true;
     }
 
@@ -188,6 +252,7 @@ public final class ShardState {
             return question.bindAnswer(answer.playerId(), answer.judged());
         }
         if (answer.judged().refusal() != RefusalReason.LATE
+                || findRoom(answer.roomId()) == null
                 || archive.findLateAnswer(answer.roomId(), answer.question(), answer.playerId()) != null) {
             return false;
         }
@@ -206,17 +271,18 @@ public final class ShardState {
         if (!summary.digest().equals(ruling.digest()) || summary.cutoffMicros() != ruling.cutoffMicros()) {
             throw new IllegalStateException("this replica computed " + summary + ", but the log holds " + ruling);
         }
-        archive.putRuling(
-                new RulingHeader(
-                        summary,
-                        ruling.evidence(),
-                        question.getSettings().bodyHash(),
-                        ranking.getResults().size()),
-                ranking,
-                ++rulingCount);
+        RulingHeader header = new RulingHeader(
+                summary,
+                ruling.evidence(),
+                question.getSettings().bodyHash(),
+                ranking.getResults().size());
+        archive.putRuling(header, ranking);
+        feed.appendItem(new FeedItem(FeedItem.Type.RULING, room.getId(), ruling.question(), 0));
         room.openQuestion = null;
-        room.header = new RoomHeader(room.getSettings(), ruling.question());
-        archive.putRoom(room.getId(), room.header);
+        lifecycle.updateHeader(room, room.header.withLastRuled(ruling.question()));
+        if (room.header.lastJudgedWhileOpen() == ruling.question()) {
+            judgements.completeEarlyJudgements(header);
+        }
         return true;
     }
 }

@@ -18,6 +18,10 @@ public enum DisconnectReason {
     DRAINING,
     /** The node cannot serve its seated players in time, and this player has no seat (4002). */
     OVERLOADED,
+    /** The connection has outlived its token (4002). */
+    TOKEN_RENEWAL_REQUIRED,
+    /** The token had expired at the join (4001). */
+    TOKEN_EXPIRED,
     /** The host has banned the player (4001). */
     BANNED,
     /** The host has removed the player (4001). */

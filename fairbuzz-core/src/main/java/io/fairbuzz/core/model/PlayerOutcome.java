@@ -10,10 +10,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rank 0 unless the status is {@code RANKED}
  * @param reactionMicros {@link Durations#UNKNOWN} if the status is {@code NO_ANSWER}
+ * @param correct null without an answer or without correct choices
  */
 public record PlayerOutcome(
-        int rank, long reactionMicros, @Nullable RefusalReason refusal) implements Encodable {
-    public static final PlayerOutcome NO_ANSWER = new PlayerOutcome(0, Durations.UNKNOWN, null);
+        int rank,
+        long reactionMicros,
+        @Nullable RefusalReason refusal,
+        @Nullable String choice,
+        @Nullable Boolean correct,
+        boolean eligible,
+        boolean passed)
+        implements Encodable {
+    /** The outcome of a spectator, or of anybody else without a part in the question. */
+    public static final PlayerOutcome NO_ANSWER = createUnanswered(false, false);
+
+    private static final RefusalReason[] REFUSAL_REASONS = RefusalReason.values();
+
+    public static PlayerOutcome createUnanswered(boolean eligible, boolean passed) {
+        return new PlayerOutcome(0, Durations.UNKNOWN, null, null, null, eligible, passed);
+    }
 
     public PlayerStatus getStatus() {
         if (reactionMicros == Durations.UNKNOWN) {
@@ -26,11 +41,24 @@ public record PlayerOutcome(
     }
 
     public static PlayerOutcome read(BinaryReader reader) {
-        return new PlayerOutcome(reader.readInt(), reader.readLong(), reader.readOptionalEnum(RefusalReason.values()));
+        return new PlayerOutcome(
+                reader.readInt(),
+                reader.readLong(),
+                reader.readOptionalEnum(REFUSAL_REASONS),
+                reader.readOptionalString(),
+                reader.readOptionalBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean());
     }
 
     @Override
     public void write(BinaryWriter writer) {
-        writer.writeNumber(rank).writeNumber(reactionMicros).writeEnum(refusal);
+        writer.writeNumber(rank)
+                .writeNumber(reactionMicros)
+                .writeEnum(refusal)
+                .writeString(choice)
+                .writeOptionalBoolean(correct)
+                .writeBoolean(eligible)
+                .writeBoolean(passed);
     }
 }

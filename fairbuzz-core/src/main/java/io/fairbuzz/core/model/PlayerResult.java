@@ -18,8 +18,15 @@ public record PlayerResult(
         implements Encodable {
     public PlayerOutcome toOutcome() {
         return judged == null
-                ? PlayerOutcome.NO_ANSWER
-                : new PlayerOutcome(rank, judged.answer().reactionMicros(), judged.refusal());
+                ? PlayerOutcome.createUnanswered(eligible, passed)
+                : new PlayerOutcome(
+                        rank,
+                        judged.answer().reactionMicros(),
+                        judged.refusal(),
+                        judged.answer().choice(),
+                        correct,
+                        eligible,
+                        passed);
     }
 
     /** Requires {@code rank > 0}. */

@@ -18,11 +18,17 @@ final class Attachment extends ConnectionState {
     /** Whether the connection no longer belongs to its player. Its gateway may not know that yet. */
     boolean detached;
 
+    /** Whether this is the first connection of its session, as after a reload. */
+    boolean startsSession;
+
+    boolean tokenExpired;
+
     Attachment(GatewayStream stream, GatewayMessage.Join join) {
         super(join.away());
         this.stream = stream;
         this.handle = join.handle();
         this.knownRuling = join.lastRuling();
+        this.tokenExpired = join.tokenLifetimeMicros() <= 0;
     }
 
     void sendReply(int submissionId, @Nullable RefusalReason refusal) {

@@ -1,7 +1,5 @@
 package io.fairbuzz.core.primary;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.link.GatewayMessage;
@@ -18,15 +16,13 @@ import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
-import io.fairbuzz.core.model.RulingSummary;
-import io.fairbuzz.core.model.SharedRuling;
 import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.ReactionBounds;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a room's closed questions from their frozen records: replies to later answers, and the ruling that a joining connection lacks. */
+/** Publishes a room's rulings, and replies to later answers from the frozen records. */
 final class ClosedQuestions {
     /** What an answer to a question had to beat. */
     record WinCondition(int question, QuestionSettings settings, long winnerReactionMicros) {}
@@ -55,29 +51,6 @@ final class ClosedQuestions {
                 members,
                 (player, fanOut) -> addRulingRecipients(player, fanOut, ranking),
                 recipients -> new PrimaryMessage.Ruling(ranking.getShared(), recipients));
-    }
-
-    /** Appends the player's last ruling to the welcome, unless the connection has it. */
-    void appendLastRuling(Player player, Attachment attachment) {
-        Archive archive = state.getArchive();
-        Room room = requireNonNull(state.findRoom(roomId));
-        if (room.getLastRuled() <= attachment.knownRuling) {
-            return;
-        }
-        RulingHeader header = player.spectator
-                ? archive.findRuling(roomId, room.getLastRuled())
-                : state.findLastRuling(room, player.id);
-        if (header == null || header.summary().question() <= attachment.knownRuling) {
-            return;
-        }
-        PlayerResult result = player.spectator ? null : archive.findResult(header, player.id);
-        if (result != null || player.spectator) {
-            SharedRuling ruling =
-                    new SharedRuling(header.summary(), archive.readRanking(header, 0, RulingSummary.TOP_COUNT));
-            PlayerOutcome outcome = result == null ? PlayerOutcome.NO_ANSWER : result.toOutcome();
-            attachment.stream.appendMessage(new PrimaryMessage.Ruling(
-                    ruling, List.of(new PrimaryMessage.RulingRecipient(attachment.handle, outcome))));
-        }
     }
 
     /** Replies, and logs a first late answer as evidence. Requires that the records proposed before the answer arrived are committed. */

@@ -5,22 +5,24 @@ import static java.util.Objects.requireNonNull;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.QuestionId;
+import io.fairbuzz.core.host.RoomCommands;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.ServiceClock;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.Queue;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The host requests that change a shard. A refusal that stale state could cause is given only after a commit in this term. */
 final class HostCommands {
     private static final int MAX_PENDING_REQUESTS = 20_000;
-    private static final int MAX_TOKEN_COUNTERS = 20_000;
 
     private final ShardState state;
     private final RoomTable rooms;
@@ -29,11 +31,9 @@ final class HostCommands {
     private final QuestionAges ages;
     private final boolean readOnly;
 
-    /** In log order. */
-    private final Queue<Consumer<HostReply>> pendingReplies = new ArrayDeque<>();
-
-    /** Tokens issued for each room in this term, least recently used first. A lost count only affects load balance. */
-    private final LinkedHashMap<String, Long> tokenCounts = new LinkedHashMap<>();
+    private final RoomCommands roomCommands;
+    private final Map<Long, Consumer<HostReply>> pendingReplies = new LinkedHashMap<>();
+    private long lastRequestId;
 
     HostCommands(
             ShardState state,
@@ -48,10 +48,11 @@ final class HostCommands {
         this.clock = clock;
         this.ages = ages;
         this.readOnly = readOnly;
+        this.roomCommands = new RoomCommands(state, new RoomControl(rooms, pipeline), readOnly, clock.readClock());
     }
 
     void submitRequest(HostRequest request, Consumer<HostReply> reply) {
-        if (readOnly != (request instanceof HostRequest.ImportValues)) {
+        if (!RoomCommands.isPermitted(request, readOnly)) {
             reply.accept(new HostReply.Failure(HostReply.Reason.READ_ONLY));
             return;
         }
@@ -59,46 +60,38 @@ final class HostCommands {
             reply.accept(new HostReply.Failure(HostReply.Reason.OVERLOADED));
             return;
         }
+        long requestId = ++lastRequestId;
+        pendingReplies.put(requestId, reply);
+        Consumer<HostReply> completion =
+                result -> requireNonNull(pendingReplies.remove(requestId)).accept(result);
         switch (request) {
-            case HostRequest.CreateRoom create ->
-                proposeCommand(
-                        new LogRecord.CreateRoom(create.roomId(), create.settings()),
-                        reply,
-                        effective -> new HostReply.Created(!effective));
-            case HostRequest.ImportValues values ->
-                proposeCommand(new LogRecord.ImportValues(values.values()), reply, _ -> new HostReply.Created(false));
-            case HostRequest.ReserveTokens reserve -> reserveTokens(reserve, reply);
-            case HostRequest.OpenQuestion open -> openQuestion(open, reply);
-            default -> throw new IllegalArgumentException("not a command: " + request);
+            case HostRequest.OpenQuestion open -> openQuestion(open, completion);
+            case HostRequest.OpenQuestions open -> openQuestions(open, completion);
+            default -> roomCommands.submitRequest(request, completion);
         }
+    }
+
+    void runTimers(long now) {
+        roomCommands.runTimers(now);
     }
 
     /** The outcome of these requests is unknown, and a retry is safe. */
     void failPendingRequests() {
-        pendingReplies.forEach(reply -> reply.accept(new HostReply.Failure(HostReply.Reason.UNAVAILABLE)));
+        pendingReplies.values().forEach(reply -> reply.accept(new HostReply.Failure(HostReply.Reason.UNAVAILABLE)));
         pendingReplies.clear();
     }
 
-    private void reserveTokens(HostRequest.ReserveTokens request, Consumer<HostReply> reply) {
-        if (state.findRoom(request.roomId()) != null) {
-            reply.accept(countTokens(request));
-        } else {
-            proposeCommand(new LogRecord.ConfirmLeadership(), reply, _ -> countTokens(request));
+    /** Requires at least one question. Their replies come in log order, which is the order of the request. */
+    private void openQuestions(HostRequest.OpenQuestions request, Consumer<HostReply> reply) {
+        List<HostReply> replies = new ArrayList<>();
+        for (QuestionId id : request.questions()) {
+            openQuestion(new HostRequest.OpenQuestion(id.roomId(), id.question(), request.settings()), result -> {
+                replies.add(result);
+                if (replies.size() == request.questions().size()) {
+                    reply.accept(new HostReply.Replies(replies));
+                }
+            });
         }
-    }
-
-    private HostReply countTokens(HostRequest.ReserveTokens request) {
-        Room room = state.findRoom(request.roomId());
-        if (room == null) {
-            return new HostReply.Failure(HostReply.Reason.ROOM_NOT_FOUND);
-        }
-        long issuedCount =
-                tokenCounts.getOrDefault(room.getId(), (long) room.getSeats().size());
-        tokenCounts.putLast(room.getId(), issuedCount + request.tokenCount());
-        if (tokenCounts.size() > MAX_TOKEN_COUNTERS) {
-            tokenCounts.pollFirstEntry();
-        }
-        return new HostReply.TokensReserved(issuedCount);
     }
 
     private void openQuestion(HostRequest.OpenQuestion request, Consumer<HostReply> reply) {
@@ -110,7 +103,7 @@ final class HostCommands {
                 effective -> {
                     Room room = state.findRoom(request.roomId());
                     if (room == null) {
-                        return new HostReply.Failure(HostReply.Reason.ROOM_NOT_FOUND);
+                        return roomCommands.explainRejection(request.roomId());
                     }
                     if (!effective) {
                         return explainRejection(room, request);
@@ -132,6 +125,9 @@ final class HostCommands {
                     ? new HostReply.Created(true)
                     : new HostReply.Failure(HostReply.Reason.BODY_DIFFERS);
         }
+        if (room.isClosed()) {
+            return roomCommands.explainRejection(room.getId());
+        }
         return new HostReply.Failure(
                 request.question() == room.getLastQuestion() + 1
                         ? HostReply.Reason.PREVIOUS_QUESTION_OPEN
@@ -139,8 +135,8 @@ final class HostCommands {
     }
 
     private void proposeCommand(LogRecord record, Consumer<HostReply> reply, Function<Boolean, HostReply> createReply) {
-        pendingReplies.add(reply);
-        pipeline.proposeRecord(record, effective -> pendingReplies.remove().accept(createReply.apply(effective)));
+
+        pipeline.proposeRecord(record, effective -> reply.accept(createReply.apply(effective)));
         pipeline.expediteCommit();
     }
 }

@@ -38,8 +38,7 @@ final class Primary {
         this.pipeline = new CommitPipeline(environment, term);
         this.monitor = new ShardMonitor(clock.getPathClock(), checkedAt);
         this.rooms = new RoomTable(state, pipeline, environment, clock, timers, monitor);
-        this.streams = new StreamTable(
-                rooms, roomId -> readOnly ? null : state.findRoom(roomId), pipeline, environment, clock);
+        this.streams = new StreamTable(rooms, state, readOnly, pipeline, environment, clock);
         this.hostCommands = new HostCommands(state, rooms, pipeline, clock, ages, readOnly);
         for (Room committed : state.getLiveRooms()) {
             PrimaryRoom room = rooms.activateRoom(committed);
@@ -71,6 +70,7 @@ final class Primary {
             }
             monitor.checkEndpoints(streams.checkStreams(now), environment.isAcceptingPlayers(), now);
         }
+        hostCommands.runTimers(now);
         timers.runDueTimers(now, environment.getStepPlayerCount());
         streams.flush();
         long dueAt = Math.min(pipeline.flush(now), timers.getNextDueTime());

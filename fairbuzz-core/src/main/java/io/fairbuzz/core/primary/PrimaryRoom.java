@@ -16,7 +16,9 @@ import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.TimerQueue;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,8 @@ final class PrimaryRoom {
 
     private final Roster roster;
     private final ClosedQuestions closedQuestions;
+    private final RulingReplay replay;
+    private final TokenExpiries tokenExpiries;
     private final CommitPipeline pipeline;
     private final ReplicaEnvironment environment;
     private final ServiceClock clock;
@@ -39,6 +43,8 @@ final class PrimaryRoom {
     private final Runnable onIdle;
     /** The connections whose seats are committed. */
     private final Queue<PendingWelcome> pendingWelcomes = new ArrayDeque<>();
+    /** The questions whose outcome is to be sent once no fan-out is running. */
+    private final Set<Integer> judgedQuestions = new LinkedHashSet<>();
     /** Not null exactly while the committed room has an open question. */
     private @Nullable RoundDriver driver;
     /** The last prompt or ruling, until it is sent to everybody. */
@@ -48,6 +54,7 @@ final class PrimaryRoom {
     PrimaryRoom(
             Roster roster,
             ClosedQuestions closedQuestions,
+            RulingReplay replay,
             CommitPipeline pipeline,
             ReplicaEnvironment environment,
             ServiceClock clock,
@@ -55,6 +62,8 @@ final class PrimaryRoom {
             Runnable onIdle) {
         this.roster = roster;
         this.closedQuestions = closedQuestions;
+        this.replay = replay;
+        this.tokenExpiries = new TokenExpiries(roster);
         this.pipeline = pipeline;
         this.environment = environment;
         this.clock = clock;
@@ -99,12 +108,14 @@ final class PrimaryRoom {
         return collecting != null;
     }
 
+    void announceOutcome(int question) {
+        judgedQuestions.add(question);
+        stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
+    }
+
     /** Closes the player's connections with {@code reason} and releases the seat. The player is no longer awaited. */
     void removePlayer(String playerId, DisconnectReason reason) {
-        Player player = roster.findPlayer(playerId);
-        if (player != null) {
-            roster.removePlayer(player, reason);
-        }
+        roster.findMembers(playerId).forEach(member -> roster.removePlayer(member, reason));
     }
 
     /** Like {@link #removePlayer}, for all players and spectators. */
@@ -118,11 +129,21 @@ final class PrimaryRoom {
         Player seated = join.identity().spectator()
                 ? null
                 : roster.findPlayer(join.identity().playerId());
-        DisconnectReason refusal = findJoinRefusal(attachment, join, seated, committedSeat);
+        DisconnectReason refusal = TokenExpiries.admitsJoin(join, driver == null ? null : driver.round, now)
+                ? findJoinRefusal(attachment, join, seated, committedSeat)
+                : DisconnectReason.TOKEN_EXPIRED;
+        attachment.startsSession = !join.welcomed()
+                && (seated == null || seated.sessionHash != join.identity().sessionHash());
         if (refusal != null) {
             if (refusal == DisconnectReason.DRAINING && seated != null && !seated.away) {
                 seated.presence.awaitReconnect(now);
                 roster.refreshPresence(seated, now);
+            }
+            if (refusal == DisconnectReason.TOKEN_EXPIRED
+                    && seated != null
+                    && !attachment.startsSession
+                    && seated.getAttachments().isEmpty()) {
+                roster.removePlayer(seated, refusal);
             }
             pipeline.runAfterCommit(() -> attachment.sendDisconnect(refusal));
             deactivateIfIdle();
@@ -168,6 +189,10 @@ final class PrimaryRoom {
                     player.presence.recordSilence(now - report.silenceMicros(), now);
                 }
                 roster.refreshPresence(player, now);
+            }
+            case GatewayMessage.ReportTokenExpiry _ -> {
+                attachment.tokenExpired = true;
+                checkToken(player, attachment);
             }
             case GatewayMessage.Detach detach -> roster.detachConnection(player, attachment, detach.leaving(), now);
             case GatewayMessage.Join _ ->
@@ -215,6 +240,9 @@ final class PrimaryRoom {
             PendingWelcome welcome = pendingWelcomes.remove();
             sendWelcome(welcome.player(), welcome.attachment());
         }
+        if (fanOut == null) {
+            sendDeferredMessages();
+        }
         if (fanOut == null && driver != null && !driver.isPrompted() && driver.round.continueOpening(stepCount)) {
             fanOut = driver.createPromptFanOut();
         }
@@ -222,6 +250,9 @@ final class PrimaryRoom {
             fanOut = null;
         }
         boolean sending = fanOut != null || (driver != null && !driver.isPrompted());
+        if (fanOut == null) {
+            sendDeferredMessages();
+        }
         if (sending || !pendingWelcomes.isEmpty()) {
             stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
         }
@@ -231,6 +262,27 @@ final class PrimaryRoom {
             if (driver.getRemainingMicros() > 0) {
                 timeLimitTimer.scheduleNoLaterThan(now + driver.getRemainingMicros());
             }
+        }
+    }
+
+    /** Sends what must not overtake a ruling. Requires that no fan-out is running. */
+    private void sendDeferredMessages() {
+        if (!roster.isEmpty()) {
+            for (int question : judgedQuestions) {
+                PrimaryMessage outcome = replay.createOutcomeMessage(question);
+                roster.getStreams().forEach(stream -> stream.sendMessage(outcome));
+            }
+        }
+        judgedQuestions.clear();
+        if (driver == null || !driver.isPrompted()) {
+            tokenExpiries.closeConnections(clock.readClock());
+        }
+    }
+
+    private void checkToken(Player player, Attachment attachment) {
+        if (attachment.tokenExpired && attachment.welcomed) {
+            tokenExpiries.addConnection(player, attachment);
+            stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
         }
     }
 
@@ -245,7 +297,8 @@ final class PrimaryRoom {
         }
         attachment.welcomed = true;
         attachment.stream.sendMessage(new PrimaryMessage.Welcome(attachment.handle, roster.settings));
-        closedQuestions.appendLastRuling(player, attachment);
+        replay.appendLastRuling(player, attachment);
+        checkToken(player, attachment);
         if (driver != null) {
             driver.resumeConnection(player, attachment);
         }
@@ -255,6 +308,10 @@ final class PrimaryRoom {
     private void endRound(Ranking ranking, QuestionSettings settings) {
         if (fanOut != null) {
             fanOut.runStep(Integer.MAX_VALUE);
+        }
+        int question = ranking.getShared().summary().question();
+        if (replay.wasJudgedWhileOpen(question)) {
+            judgedQuestions.add(question);
         }
         driver = null;
         fanOut = closedQuestions.publishRuling(ranking, settings, roster.listMembers());

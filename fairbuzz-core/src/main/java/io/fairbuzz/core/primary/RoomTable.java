@@ -39,6 +39,7 @@ final class RoomTable {
                 roomId -> new PrimaryRoom(
                         new Roster(committed, pipeline, clock, timers, monitor),
                         new ClosedQuestions(committed, state, pipeline, environment),
+                        new RulingReplay(roomId, state),
                         pipeline,
                         environment,
                         clock,

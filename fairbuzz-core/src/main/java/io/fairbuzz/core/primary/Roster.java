@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The players and spectators of one room on its primary. The seats are as proposed, which may be ahead of the committed ones. */
@@ -54,6 +55,14 @@ final class Roster {
     @Nullable
     Player findPlayer(String playerId) {
         return players.get(playerId);
+    }
+
+    /** Returns the player and the spectators with {@code playerId}. */
+    List<Player> findMembers(String playerId) {
+        return Stream.concat(
+                        Stream.ofNullable(players.get(playerId)),
+                        spectators.stream().filter(spectator -> spectator.id.equals(playerId)))
+                .toList();
     }
 
     /** Returns a snapshot of the players and then the spectators. */

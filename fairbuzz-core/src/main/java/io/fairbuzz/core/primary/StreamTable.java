@@ -1,10 +1,14 @@
 package io.fairbuzz.core.primary;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.link.GatewayPacket;
 import io.fairbuzz.core.link.GatewayStatus;
+import io.fairbuzz.core.link.SessionIdentity;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
@@ -15,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's streams from gateways. Routes their messages to the rooms, and detects the streams that stall or are lost. */
@@ -31,7 +34,8 @@ final class StreamTable {
     private record Peer(GatewayStream stream, Map<Integer, Route> routesByHandle) {}
 
     private final RoomTable rooms;
-    private final Function<String, @Nullable Room> findPlayableRoom;
+    private final ShardState state;
+    private final boolean readOnly;
     private final CommitPipeline pipeline;
     private final ReplicaEnvironment environment;
     private final ServiceClock clock;
@@ -40,12 +44,14 @@ final class StreamTable {
 
     StreamTable(
             RoomTable rooms,
-            Function<String, @Nullable Room> findPlayableRoom,
+            ShardState state,
+            boolean readOnly,
             CommitPipeline pipeline,
             ReplicaEnvironment environment,
             ServiceClock clock) {
         this.rooms = rooms;
-        this.findPlayableRoom = findPlayableRoom;
+        this.state = state;
+        this.readOnly = readOnly;
         this.pipeline = pipeline;
         this.environment = environment;
         this.clock = clock;
@@ -127,18 +133,33 @@ final class StreamTable {
 
     private void joinRoom(Peer peer, GatewayMessage.Join join, long now) {
         Attachment attachment = new Attachment(peer.stream(), join);
-        Room committed = findPlayableRoom.apply(join.identity().roomId());
-        if (committed == null) {
-            pipeline.proposeRecord(
-                    new LogRecord.ConfirmLeadership(), _ -> attachment.sendDisconnect(DisconnectReason.UNKNOWN_ROOM));
+        DisconnectReason refusal = findAccessRefusal(join.identity());
+        if (refusal != null) {
+            pipeline.proposeRecord(new LogRecord.ConfirmLeadership(), _ -> attachment.sendDisconnect(refusal));
             return;
         }
+        Room committed = requireNonNull(state.findRoom(join.identity().roomId()));
         PrimaryRoom room = rooms.activateRoom(committed);
         Player player = room.joinPlayer(
                 attachment, join, committed.findSeat(join.identity().playerId()), now);
         if (player != null) {
             peer.routesByHandle().put(join.handle(), new Route(room, player, attachment));
         }
+    }
+
+    private @Nullable DisconnectReason findAccessRefusal(SessionIdentity identity) {
+        Room room = readOnly ? null : state.findRoom(identity.roomId());
+        if (room == null) {
+            return state.getArchive().getRooms().isDeleted(identity.roomId())
+                    ? DisconnectReason.ROOM_CLOSED
+                    : DisconnectReason.UNKNOWN_ROOM;
+        }
+        if (room.isClosed()) {
+            return DisconnectReason.ROOM_CLOSED;
+        }
+        return state.getArchive().getRoster().isBanned(identity.roomId(), identity.playerId())
+                ? DisconnectReason.BANNED
+                : null;
     }
 
     private void detachConnections(Peer peer, long now) {

@@ -1,8 +1,8 @@
 package io.fairbuzz.core.archive;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 public final class MemoryStore implements KeyValueStore {
     private final TreeMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
@@ -24,9 +24,16 @@ public final class MemoryStore implements KeyValueStore {
     }
 
     @Override
-    public List<StoredValue> scan(byte[] afterKey, int minBytes) {
-        return values.tailMap(afterKey, false).entrySet().stream()
-                .map(entry -> new StoredValue(entry.getKey(), entry.getValue()))
-                .toList();
+    public void delete(byte[] key) {
+        values.remove(key);
+    }
+
+    @Override
+    public void scan(KeyRange range, Predicate<StoredValue> visitor) {
+        for (var entry : values.subMap(range.start(), range.end()).entrySet()) {
+            if (!visitor.test(new StoredValue(entry.getKey(), entry.getValue()))) {
+                return;
+            }
+        }
     }
 }

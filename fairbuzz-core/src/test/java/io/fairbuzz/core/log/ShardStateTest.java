@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.model.Answer;
@@ -103,7 +104,7 @@ class ShardStateTest {
         int offset = random.nextInt(playerCount + 1);
         assertThat(archive.readRanking(header, offset, 150))
                 .isEqualTo(entries.stream().skip(offset).limit(150).toList());
-        assertThat(archive.readFeedEntry(1)).isEqualTo(expected.getShared().summary());
+        assertThat(archive.readFeedItem(1)).isEqualTo(new FeedItem(FeedItem.Type.RULING, ROOM, 1, 0));
         assertThat(archive.findResult(header, "unknown")).isNull();
         expected.getResults()
                 .forEach(result -> assertThat(archive.findResult(header, result.playerId()))

@@ -51,7 +51,12 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
         var random = new Random(1);
         var handles = new ArrayList<>(IntStream.range(0, PLAYER_COUNT).boxed().toList());
         handles.forEach(handle -> sendMessage(new GatewayMessage.Join(
-                handle, new SessionIdentity(ShardFixture.ROOM, "player-" + handle, 1, false), false, false, 0)));
+                handle,
+                new SessionIdentity(ShardFixture.ROOM, "player-" + handle, 1, false),
+                false,
+                false,
+                0,
+                Long.MAX_VALUE)));
         for (int question = 1; question <= 8; question++) {
             longestStepNanos = 0;
             submitRequest(new HostRequest.OpenQuestion(

@@ -46,7 +46,6 @@ final class RulingCache implements WebSocketConnector.MessageDecoder {
         }
         byte[] shortFrame = EMPTY_PREFIX.concat(frame.substring(suffixIndex)).getBytes(ISO_8859_1);
         Ruling own = (Ruling) ServerMessageCodec.decode(shortFrame, 0, shortFrame.length);
-        return new Ruling(
-                shared.question(), shared.digest(), shared.winner(), shared.rankedCount(), shared.top(), own.you());
+        return shared.withOutcome(own.you());
     }
 }

@@ -22,4 +22,8 @@ public record FeedEvent(
         @Nullable List<String> winnerFlags,
         @Nullable Boolean winnerVerified,
         @Nullable String previousWinner,
-        @Nullable Judgement judgement) {}
+        @Nullable Judgement judgement) {
+    public static FeedEvent withoutOutcome(long position, String type, String roomId, @Nullable Integer question) {
+        return new FeedEvent(position, type, roomId, question, null, null, null, null, null, null, null, null);
+    }
+}

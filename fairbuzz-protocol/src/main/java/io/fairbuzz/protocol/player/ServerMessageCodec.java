@@ -91,9 +91,7 @@ public final class ServerMessageCodec {
                     prompt.question(), prompt.promptJson().getBytes(UTF_8), prompt.answerWindowMillis(), output);
             appendPromptSuffix(prompt.stamp(), prompt.elapsedMicros(), prompt.eligible(), output);
         } else if (message instanceof Ruling ruling) {
-            appendRulingPrefix(
-                    ruling.question(), ruling.digest(), ruling.winner(), ruling.rankedCount(), ruling.top(), output);
-            appendRulingDetails(ruling.winnerEntry(), ruling.cutoffMicros(), ruling.closeReason(), output);
+            appendRulingPrefix(ruling, output);
             appendRulingSuffix(ruling.you(), output);
         } else if (message instanceof Cutoff cutoff) {
             output.appendSyntax("{\"type\":\"cutoff\",\"question\":").appendNumber(cutoff.question());
@@ -139,33 +137,23 @@ public final class ServerMessageCodec {
         output.appendSyntax(eligible ? "}" : ",\"eligible\":false}");
     }
 
-    public static void appendRulingPrefix(
-            int question,
-            String digest,
-            @Nullable String winner,
-            int rankedCount,
-            List<TopEntry> top,
-            JsonBuffer output) {
-        output.appendSyntax("{\"type\":\"ruling\",\"question\":").appendNumber(question);
-        output.appendSyntax(",\"digest\":").appendString(digest).appendSyntax(",\"winner\":");
-        output.appendNullableString(winner);
-        output.appendSyntax(",\"ranked_count\":").appendNumber(rankedCount).appendSyntax(",\"top\":[");
-        for (int index = 0; index < top.size(); index++) {
-            appendEntry(top.get(index), output.appendSyntax(index == 0 ? "" : ","));
+    /** Appends everything but {@code you}. */
+    public static void appendRulingPrefix(Ruling ruling, JsonBuffer output) {
+        output.appendSyntax("{\"type\":\"ruling\",\"question\":").appendNumber(ruling.question());
+        output.appendSyntax(",\"digest\":").appendString(ruling.digest());
+        output.appendSyntax(",\"winner\":").appendNullableString(ruling.winner());
+        appendWinnerEntry(ruling.winnerEntry(), output);
+        if (ruling.cutoffMicros() != null) {
+            output.appendSyntax(",\"cutoff_us\":").appendNumber(ruling.cutoffMicros());
+        }
+        output.appendOptionalField(",\"close_reason\":", ruling.closeReason());
+        output.appendSyntax(",\"ranked_count\":")
+                .appendNumber(ruling.rankedCount())
+                .appendSyntax(",\"top\":[");
+        for (int index = 0; index < ruling.top().size(); index++) {
+            appendEntry(ruling.top().get(index), output.appendSyntax(index == 0 ? "" : ","));
         }
         output.appendSyntax("]");
-    }
-
-    private static void appendRulingDetails(
-            @Nullable TopEntry winnerEntry,
-            @Nullable Long cutoffMicros,
-            @Nullable String closeReason,
-            JsonBuffer output) {
-        appendWinnerEntry(winnerEntry, output);
-        if (cutoffMicros != null) {
-            output.appendSyntax(",\"cutoff_us\":").appendNumber(cutoffMicros);
-        }
-        output.appendOptionalField(",\"close_reason\":", closeReason);
     }
 
     public static void appendRulingSuffix(Outcome you, JsonBuffer output) {

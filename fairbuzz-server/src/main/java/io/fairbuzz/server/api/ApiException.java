@@ -40,12 +40,14 @@ final class ApiException extends RuntimeException {
         return this;
     }
 
-    FullHttpResponse toResponse() {
+    Problem toProblem() {
         HttpResponseStatus status = code.getStatus();
-        Problem problem =
-                new Problem("about:blank", status.reasonPhrase(), status.code(), Responses.getPublicName(code), detail);
+        return new Problem("about:blank", status.reasonPhrase(), status.code(), Responses.getPublicName(code), detail);
+    }
+
+    FullHttpResponse toResponse() {
         FullHttpResponse response =
-                Responses.createResponse(status, "application/problem+json", HostJson.encode(problem));
+                Responses.createResponse(code.getStatus(), "application/problem+json", HostJson.encode(toProblem()));
         response.headers().add(headers);
         switch (code) {
             case UNAUTHORIZED -> response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");

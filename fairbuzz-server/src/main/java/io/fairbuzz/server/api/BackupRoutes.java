@@ -39,7 +39,7 @@ final class BackupRoutes {
         if (!HEX_KEY.matcher(afterKey).matches()) {
             throw ApiException.createFieldError("after", "the last key of the previous page, in hex", afterKey);
         }
-        return shards.callBackup(parseShard(request), new HostRequest.ExportValues(afterKey))
+        return shards.callShard(parseShard(request), new HostRequest.ExportValues(afterKey))
                 .thenApply(reply -> Responses.createResponse(
                         HttpResponseStatus.OK,
                         HttpHeaderValues.APPLICATION_OCTET_STREAM,
@@ -54,7 +54,7 @@ final class BackupRoutes {
             throw new ApiException(
                     ErrorCode.INVALID_FIELD, "the body must be a backup page: " + exception.getMessage());
         }
-        return shards.callBackup(parseShard(request), new HostRequest.ImportValues(values))
+        return shards.callShard(parseShard(request), new HostRequest.ImportValues(values))
                 .thenApply(_ -> Responses.createJson(HttpResponseStatus.OK, Map.of("value_count", values.size())));
     }
 

@@ -1,8 +1,17 @@
 package io.fairbuzz.server.api;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.QuestionOutcome;
+import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.ListedEvent;
+import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.protocol.host.FeedEntry;
+import io.fairbuzz.protocol.host.FeedEvent;
+import io.fairbuzz.protocol.host.FeedEventPage;
 import io.fairbuzz.protocol.host.FeedPage;
 import io.fairbuzz.protocol.host.FeedPartitions;
 import io.fairbuzz.protocol.host.HostLimits;
@@ -14,8 +23,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
-/** The feed of rulings. A partition is a shard, and a cursor is the count of its rulings that were already read. */
+/** The feed, as rulings alone or as all events. A partition is a shard, and a cursor is the last position that was read. */
 final class FeedRoutes {
 
     private static final long MAX_CURSOR = 1L << 53;
@@ -37,7 +47,12 @@ final class FeedRoutes {
                         "/v1/feeds",
                         Access.READ,
                         _ -> CompletableFuture.supplyAsync(this::listPartitions, workers)),
-                new Route(HttpMethod.GET, "/v1/feeds/{id}", Access.READ, this::readPartition));
+                new Route(HttpMethod.GET, "/v1/feeds/{id}", Access.READ, request -> readPartition(request, true)),
+                new Route(
+                        HttpMethod.GET,
+                        "/v1/feeds/{id}/events",
+                        Access.READ,
+                        request -> readPartition(request, false)));
     }
 
     private FullHttpResponse listPartitions() {
@@ -49,20 +64,69 @@ final class FeedRoutes {
         return Responses.createJson(HttpResponseStatus.OK, new FeedPartitions(partitions));
     }
 
-    private CompletableFuture<FullHttpResponse> readPartition(ApiRequest request) {
+    private CompletableFuture<FullHttpResponse> readPartition(ApiRequest request, boolean rulingsOnly) {
         String id = request.getPathParameter("id");
         HostRequest read = new HostRequest.GetFeed(
                 request.getQueryInteger("after", 0, 0, MAX_CURSOR),
                 request.getPageLimit(HostLimits.DEFAULT_FEED_PAGE_SIZE),
-                request.getWaitMs());
+                request.getWaitMs(),
+                rulingsOnly);
         return shards.callFeed(id, request.parseShardId("id"), read)
-                .thenApplyAsync(reply -> createPageResponse((HostReply.FeedPage) reply), workers);
+                .thenApplyAsync(reply -> createPageResponse((HostReply.FeedPage) reply, rulingsOnly), workers);
     }
 
-    private static FullHttpResponse createPageResponse(HostReply.FeedPage page) {
-        List<FeedEntry> entries = page.rulings().stream()
-                .map(ruling -> new FeedEntry(ruling.roomId(), ruling.question(), ruling.winner(), ruling.digest()))
-                .toList();
-        return Responses.createJson(HttpResponseStatus.OK, new FeedPage(entries, Long.toString(page.cursor())));
+    private static FullHttpResponse createPageResponse(HostReply.FeedPage page, boolean rulingsOnly) {
+        Stream<ListedEvent> events = page.events().stream();
+        String cursor = Long.toString(page.cursor());
+        return Responses.createJson(
+                HttpResponseStatus.OK,
+                rulingsOnly
+                        ? new FeedPage(events.map(FeedRoutes::describeRuling).toList(), cursor)
+                        : new FeedEventPage(
+                                events.map(FeedRoutes::describeEvent).toList(), cursor));
+    }
+
+    private static FeedEntry describeRuling(ListedEvent event) {
+        RulingSummary ruling = requireNonNull(event.ruling()).summary();
+        if (ruling.closeReason() == null) {
+            return new FeedEntry(ruling.roomId(), ruling.question(), ruling.winner(), ruling.digest());
+        }
+        return new FeedEntry(
+                ruling.roomId(),
+                ruling.question(),
+                ruling.winner(),
+                ruling.digest(),
+                requireNonNull(event.outcome()).getWinnerFlags(),
+                ruling.winnerVerified(),
+                Responses.getPublicName(ruling.closeReason()));
+    }
+
+    private static FeedEvent describeEvent(ListedEvent event) {
+        FeedItem item = event.item();
+        String type = Responses.getPublicName(item.type());
+        RulingHeader header = event.ruling();
+        if (header == null) {
+            return item.question() == 0
+                    ? FeedEvent.withoutOutcome(event.position(), type, item.roomId(), null)
+                    : FeedEvent.withoutOutcome(event.position(), "erased", item.roomId(), item.question());
+        }
+        String digest = header.summary().digest();
+        QuestionOutcome outcome = requireNonNull(event.outcome());
+        return new FeedEvent(
+                event.position(),
+                type,
+                item.roomId(),
+                item.question(),
+                digest,
+                Responses.getPublicName(header.evidence().reason()),
+                outcome.voided(),
+                outcome.getWinnerId(),
+                outcome.getWinnerFlags(),
+                outcome.winnerVerified(),
+                event.previousWinnerId(),
+                event.judgement() == null
+                        ? null
+                        : QuestionDocuments.describeJudgement(
+                                item.roomId(), item.question(), digest, event.judgement()));
     }
 }

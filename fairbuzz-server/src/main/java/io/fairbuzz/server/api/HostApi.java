@@ -30,7 +30,7 @@ public final class HostApi implements AutoCloseable {
     private final List<Route> routes = new ArrayList<>();
     private final HttpConnection.Services connectionServices;
 
-    /** {@code isReady} answers {@code GET /readyz}; it is called on event loops. */
+    /** {@code isReady} answers {@code GET /readyz}; it is called on event loops. {@code defaultRetentionSeconds} is 0 to keep rooms for ever. */
     public HostApi(
             ShardClient shardClient,
             ClusterView cluster,
@@ -38,8 +38,18 @@ public final class HostApi implements AutoCloseable {
             NodeTransport transport,
             ClientSecurity security,
             PrometheusMeterRegistry registry,
-            BooleanSupplier isReady) {
-        this(shardClient, cluster, admin, transport, security, registry, isReady, MemoryLimits.DEFAULT);
+            BooleanSupplier isReady,
+            int defaultRetentionSeconds) {
+        this(
+                shardClient,
+                cluster,
+                admin,
+                transport,
+                security,
+                registry,
+                isReady,
+                defaultRetentionSeconds,
+                MemoryLimits.DEFAULT);
     }
 
     HostApi(
@@ -50,6 +60,7 @@ public final class HostApi implements AutoCloseable {
             ClientSecurity security,
             PrometheusMeterRegistry registry,
             BooleanSupplier isReady,
+            int defaultRetentionSeconds,
             MemoryLimits limits) {
         int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
         // RequestDispatcher's limits bound the queue. Only a task that follows close() is discarded.
@@ -65,7 +76,11 @@ public final class HostApi implements AutoCloseable {
         ShardCalls shards = new ShardCalls(new SchedulingShardClient(shardClient, bulkScheduler), cluster, admin);
         routes.addAll(new QuestionRoutes(shards, workers).getRoutes());
         routes.addAll(
-                new RoomRoutes(shards, cluster, new RoomPlacer(cluster, transport), security, workers).getRoutes());
+                new RoomRoutes(shards, cluster, new RoomPlacer(cluster, transport), defaultRetentionSeconds, workers)
+                        .getRoutes());
+        routes.addAll(new PlayerRoutes(shards, cluster, security, workers).getRoutes());
+        routes.addAll(new JudgementRoutes(shards, workers).getRoutes());
+        routes.addAll(new BulkOpeningRoutes(shards, workers).getRoutes());
         routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
         routes.addAll(new OperatorRoutes(transport.getLocalNodeId(), admin, registry, isReady, workers).getRoutes());
         routes.addAll(new BackupRoutes(shards).getRoutes());

@@ -1,10 +1,22 @@
 package io.fairbuzz.server.api;
 
+import static io.fairbuzz.server.api.RouteParameters.QUESTION_PATH;
+import static io.fairbuzz.server.api.RouteParameters.ROOM_PATH;
+import static io.fairbuzz.server.api.RouteParameters.getRoomId;
+import static io.fairbuzz.server.api.RouteParameters.parseIntegerCursor;
+import static io.fairbuzz.server.api.RouteParameters.parseListLimit;
+import static io.fairbuzz.server.api.RouteParameters.parsePlayerId;
+import static io.fairbuzz.server.api.RouteParameters.parseQuestion;
+
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.protocol.host.AnswerPage;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.OpenedQuestion;
+import io.fairbuzz.protocol.host.PlayerAnswer;
+import io.fairbuzz.protocol.host.QuestionPage;
+import io.fairbuzz.protocol.host.QuestionState;
 import io.fairbuzz.server.auth.Access;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -14,12 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.regex.Pattern;
 
 /** Questions, rulings and answers. */
 final class QuestionRoutes {
-    private static final String QUESTION_PATH = "/v1/rooms/{room_id}/questions/{question}";
-    private static final Pattern INTEGER = Pattern.compile("-?[0-9]{1,18}");
+
     private static final int MAX_OFFSET = 1_000_000_000;
 
     private final ShardCalls shards;
@@ -33,6 +43,9 @@ final class QuestionRoutes {
     List<Route> getRoutes() {
         return List.of(
                 new Route(HttpMethod.PUT, QUESTION_PATH, Access.WRITE, this::openQuestion),
+                new Route(HttpMethod.GET, QUESTION_PATH, Access.READ, this::getQuestion),
+                new Route(HttpMethod.GET, ROOM_PATH + "/questions", Access.READ, this::listQuestions),
+                new Route(HttpMethod.GET, QUESTION_PATH + "/answers", Access.READ, this::listAnswers),
                 new Route(HttpMethod.GET, QUESTION_PATH + "/ruling", Access.READ, this::getRuling),
                 new Route(HttpMethod.GET, QUESTION_PATH + "/answers/{player_id}", Access.READ, this::getAnswer));
     }
@@ -50,7 +63,7 @@ final class QuestionRoutes {
     private CompletableFuture<FullHttpResponse> getRuling(ApiRequest request) {
         HostRequest.GetRuling read = new HostRequest.GetRuling(
                 request.getPathParameter("room_id"),
-                parseQuestion(request, ErrorCode.QUESTION_NOT_FOUND),
+                parseQuestion(request),
                 (int) request.getQueryInteger("offset", 0, 0, MAX_OFFSET),
                 request.getPageLimit(HostLimits.MAX_PAGE_SIZE),
                 request.getWaitMs());
@@ -75,31 +88,57 @@ final class QuestionRoutes {
 
     private CompletableFuture<FullHttpResponse> getAnswer(ApiRequest request) {
         String roomId = request.getPathParameter("room_id");
-        String playerId = request.getPathParameter("player_id");
-        if (!HostLimits.isValidPlayerId(playerId)) {
-            throw ApiException.createFieldError("player_id", RequestDecoder.PLAYER_ID_REQUIREMENT, playerId);
-        }
-        return shards.callRoom(
-                        roomId,
-                        new HostRequest.GetAnswer(
-                                roomId, parseQuestion(request, ErrorCode.QUESTION_NOT_FOUND), playerId))
+        String playerId = parsePlayerId(request);
+        return shards.callRoom(roomId, new HostRequest.GetAnswer(roomId, parseQuestion(request), playerId))
                 .thenApplyAsync(
                         reply -> Responses.createJson(
                                 HttpResponseStatus.OK, AnswerReports.createReport((HostReply.AnswerState) reply)),
                         workers);
     }
 
-    /** An integer that no question can have is rejected with {@code outOfRangeCode}, like any other wrong number. */
-    private static int parseQuestion(ApiRequest request, ErrorCode outOfRangeCode) {
-        String text = request.getPathParameter("question");
-        boolean isInteger = INTEGER.matcher(text).matches();
-        long question = isInteger ? Long.parseLong(text) : 0;
-        if (question < 1 || question > Integer.MAX_VALUE) {
-            throw new ApiException(
-                    isInteger ? outOfRangeCode : ErrorCode.INVALID_FIELD,
-                    "question must be an integer from 1 to " + Integer.MAX_VALUE + ", got "
-                            + ApiException.truncateValue(text));
-        }
-        return (int) question;
+    private CompletableFuture<FullHttpResponse> getQuestion(ApiRequest request) {
+        String roomId = getRoomId(request);
+        return shards.readQuestion(roomId, parseQuestion(request))
+                .thenApplyAsync(
+                        question -> Responses.createJson(
+                                HttpResponseStatus.OK, QuestionDocuments.describeQuestion(roomId, question)),
+                        workers);
+    }
+
+    private CompletableFuture<FullHttpResponse> listQuestions(ApiRequest request) {
+        String roomId = getRoomId(request);
+        return shards.callRoom(
+                        roomId,
+                        new HostRequest.ListQuestions(roomId, parseIntegerCursor(request), parseListLimit(request)))
+                .thenApplyAsync(
+                        reply -> {
+                            HostReply.QuestionList list = (HostReply.QuestionList) reply;
+                            List<QuestionState> questions = list.questions().stream()
+                                    .map(question -> QuestionDocuments.describeQuestion(roomId, question))
+                                    .toList();
+                            String next = list.hasMore()
+                                    ? Integer.toString(questions.getLast().question())
+                                    : null;
+                            return Responses.createJson(HttpResponseStatus.OK, new QuestionPage(questions, next));
+                        },
+                        workers);
+    }
+
+    private CompletableFuture<FullHttpResponse> listAnswers(ApiRequest request) {
+        String roomId = getRoomId(request);
+        int offset = parseIntegerCursor(request);
+        return shards.callRoom(
+                        roomId,
+                        new HostRequest.ListAnswers(roomId, parseQuestion(request), offset, parseListLimit(request)))
+                .thenApplyAsync(
+                        reply -> {
+                            HostReply.AnswerList list = (HostReply.AnswerList) reply;
+                            List<PlayerAnswer> answers = list.answers().stream()
+                                    .map(answer -> QuestionDocuments.describeAnswer(answer, list.close()))
+                                    .toList();
+                            String next = list.hasMore() ? Integer.toString(offset + answers.size()) : null;
+                            return Responses.createJson(HttpResponseStatus.OK, new AnswerPage(answers, next));
+                        },
+                        workers);
     }
 }

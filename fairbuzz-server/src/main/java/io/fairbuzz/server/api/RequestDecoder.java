@@ -2,12 +2,17 @@ package io.fairbuzz.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fairbuzz.core.archive.RoomMetadata;
+import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.TokenRequest;
 import io.fairbuzz.server.auth.PlayerIdentity;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Validates request bodies. Every method throws {@link ApiException}, and nothing else, for invalid input. */
@@ -18,12 +23,69 @@ final class RequestDecoder {
     static final List<String> QUESTION_FIELDS = List.of(
             "prompt", "answer_window_ms", "min_reaction_ms", "correct_choices", "close_after", "excluded_players");
 
+    private static final String NAME_REQUIREMENT =
+            "a string of 1 to " + HostLimits.MAX_NAME_BYTES + " bytes of UTF-8 without control characters";
     private static final long MICROS_PER_MILLI = 1_000;
 
     private RequestDecoder() {}
 
-    static RoomSettings decodeRoomSettings(byte[] body) {
-        JsonFields fields = JsonFields.parseBody(body, List.of("min_allowance_ms", "max_link_delay_ms"));
+    /** A validated room creation. {@code bodyHash} identifies a retry of {@code idempotencyKey}. */
+    record NewRoom(
+            RoomSettings settings,
+            RoomMetadata metadata,
+            @Nullable String idempotencyKey,
+            String bodyHash) {}
+
+    record BulkOpening(List<QuestionId> questions, QuestionSettings settings) {}
+
+    static NewRoom decodeRoom(byte[] body, int defaultRetentionSeconds) {
+        JsonFields fields = JsonFields.parseBody(
+                body, List.of("min_allowance_ms", "max_link_delay_ms", "name", "retention_s", "idempotency_key"));
+        return new NewRoom(
+                decodeRoomSettings(fields),
+                new RoomMetadata(
+                        fields.findString("name", HostLimits::isValidName, NAME_REQUIREMENT),
+                        fields.getInteger(
+                                "retention_s",
+                                defaultRetentionSeconds,
+                                HostLimits.MIN_RETENTION_S,
+                                HostLimits.MAX_RETENTION_S)),
+                fields.findString("idempotency_key", HostLimits::isValidName, NAME_REQUIREMENT),
+                CanonicalJson.computeHash(fields.getJson()));
+    }
+
+    static String decodeReason(byte[] body) {
+        return JsonFields.parseBody(body, List.of("reason"))
+                .requireString(
+                        "reason",
+                        HostLimits::isValidReason,
+                        "a string of at most " + HostLimits.MAX_REASON_BYTES + " bytes of UTF-8 that is not blank");
+    }
+
+    static BulkOpening decodeBulkOpening(byte[] body) {
+        JsonFields fields = JsonFields.parseBody(body, List.of("rooms", "body"));
+        Set<String> roomIds = new HashSet<>();
+        List<QuestionId> questions = new ArrayList<>();
+        for (JsonFields room :
+                fields.requireObjects("rooms", HostLimits.MAX_BULK_ROOM_COUNT, List.of("room_id", "question"))) {
+            String roomId = room.requireString("room_id", HostLimits::isValidName, "a room ID");
+            if (!roomIds.add(roomId)) {
+                throw ApiException.createFieldError("rooms[" + questions.size() + "].room_id", "given once", roomId);
+            }
+            questions.add(new QuestionId(roomId, room.requireInteger("question", 1, Integer.MAX_VALUE)));
+        }
+        JsonFields question = fields.requireObject("body", QUESTION_FIELDS);
+        long byteCount = (long) questions.size() * question.getJson().getBytes(UTF_8).length;
+        if (byteCount > HostLimits.MAX_BULK_BYTES) {
+            throw new ApiException(
+                    ErrorCode.TOO_LARGE,
+                    "the number of rooms times the size of body must be at most " + HostLimits.MAX_BULK_BYTES
+                            + " bytes, got " + byteCount);
+        }
+        return new BulkOpening(questions, decodeQuestion(question));
+    }
+
+    private static RoomSettings decodeRoomSettings(JsonFields fields) {
         int maxLinkDelayMs = fields.getInteger(
                 "max_link_delay_ms", HostLimits.DEFAULT_MAX_LINK_DELAY_MS, 0, HostLimits.MAX_LINK_DELAY_MS);
         int minAllowanceMs = fields.getInteger(
@@ -38,7 +100,7 @@ final class RequestDecoder {
     }
 
     static TokenRequest decodeTokenRequest(byte[] body) {
-        JsonFields fields = JsonFields.parseBody(body, List.of("player_ids", "lifetime_s"));
+        JsonFields fields = JsonFields.parseBody(body, List.of("player_ids", "lifetime_s", "role"));
         return new TokenRequest(
                 fields.requireStrings(
                         "player_ids",
@@ -46,7 +108,11 @@ final class RequestDecoder {
                         PlayerIdentity::isValidSubject,
                         PLAYER_ID_REQUIREMENT + ", other than the URL path segments \".\" and \"..\""),
                 fields.getInteger(
-                        "lifetime_s", HostLimits.DEFAULT_TOKEN_LIFETIME_S, 1, HostLimits.MAX_TOKEN_LIFETIME_S));
+                        "lifetime_s", HostLimits.DEFAULT_TOKEN_LIFETIME_S, 1, HostLimits.MAX_TOKEN_LIFETIME_S),
+                fields.findString(
+                        "role",
+                        List.of(TokenRequest.PLAYER, TokenRequest.SPECTATOR)::contains,
+                        "\"player\" or \"spectator\""));
     }
 
     static QuestionSettings decodeQuestion(byte[] body) {

@@ -1,69 +1,161 @@
 package io.fairbuzz.server.api;
 
+import static io.fairbuzz.server.api.RouteParameters.ROOM_PATH;
+import static io.fairbuzz.server.api.RouteParameters.getRoomId;
+import static io.fairbuzz.server.api.RouteParameters.getTextCursor;
+import static io.fairbuzz.server.api.RouteParameters.parseListLimit;
+
+import io.fairbuzz.core.archive.RoomClaim;
+import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.ListedRoom;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.RoomIds;
-import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.protocol.host.CreatedRoom;
-import io.fairbuzz.protocol.host.PlayerGrant;
+import io.fairbuzz.protocol.host.RoomPage;
 import io.fairbuzz.protocol.host.RoomState;
-import io.fairbuzz.protocol.host.TokenRequest;
-import io.fairbuzz.protocol.host.TokenResponse;
+import io.fairbuzz.protocol.host.RoomSummary;
 import io.fairbuzz.server.auth.Access;
-import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Rooms and player tokens. */
+/** Creates, lists, closes and deletes rooms. */
 final class RoomRoutes {
     private final SecureRandom random = new SecureRandom();
     private final ShardCalls shards;
     private final ClusterView cluster;
     private final RoomPlacer placer;
     private final EndpointSelector endpoints;
-    private final ClientSecurity security;
+    private final int defaultRetentionSeconds;
     private final Executor workers;
 
-    RoomRoutes(ShardCalls shards, ClusterView cluster, RoomPlacer placer, ClientSecurity security, Executor workers) {
+    RoomRoutes(
+            ShardCalls shards, ClusterView cluster, RoomPlacer placer, int defaultRetentionSeconds, Executor workers) {
         this.shards = shards;
         this.cluster = cluster;
         this.placer = placer;
         this.endpoints = new EndpointSelector(cluster);
-        this.security = security;
+        this.defaultRetentionSeconds = defaultRetentionSeconds;
         this.workers = workers;
     }
 
     List<Route> getRoutes() {
         return List.of(
                 new Route(HttpMethod.POST, "/v1/rooms", Access.WRITE, this::createRoom),
-                new Route(HttpMethod.GET, "/v1/rooms/{room_id}", Access.READ, this::getRoom),
-                new Route(HttpMethod.POST, "/v1/rooms/{room_id}/tokens", Access.WRITE, this::createTokens));
+                new Route(HttpMethod.GET, "/v1/rooms", Access.READ, this::listRooms),
+                new Route(HttpMethod.GET, ROOM_PATH, Access.READ, this::getRoom),
+                new Route(HttpMethod.POST, ROOM_PATH + "/close", Access.WRITE, this::closeRoom),
+                new Route(HttpMethod.DELETE, ROOM_PATH, Access.WRITE, this::deleteRoom));
     }
 
     private CompletableFuture<FullHttpResponse> createRoom(ApiRequest request) {
-        RoomSettings settings = RequestDecoder.decodeRoomSettings(request.body());
+        RequestDecoder.NewRoom room = RequestDecoder.decodeRoom(request.body(), defaultRetentionSeconds);
+        String key = room.idempotencyKey();
         // SecureRandom takes a lock and reads a device, so it runs on a worker.
         return placer.selectShard()
                 .thenApplyAsync(shard -> RoomIds.createRoomId(shard, random), workers)
-                .thenCompose(roomId -> shards.callRoom(roomId, new HostRequest.CreateRoom(roomId, settings))
-                        .thenApply(_ -> {
-                            FullHttpResponse response =
-                                    Responses.createJson(HttpResponseStatus.CREATED, new CreatedRoom(roomId));
-                            response.headers().set(HttpHeaderNames.LOCATION, "/v1/rooms/" + roomId);
-                            return response;
-                        }));
+                .thenCompose(roomId -> key == null
+                        ? CompletableFuture.completedFuture(roomId)
+                        : claimRoomId(key, new RoomClaim(roomId, room.bodyHash())))
+                .thenCompose(roomId -> shards.callRoom(
+                                roomId, new HostRequest.CreateRoom(roomId, room.settings(), room.metadata()))
+                        .thenApply(
+                                reply -> describeCreation(roomId, key != null && ((HostReply.Created) reply).retry())));
+    }
+
+    /** Returns the room that {@code key} names. All keys are in the first writable shard, which stays the first as the cluster grows. */
+    private CompletableFuture<String> claimRoomId(String key, RoomClaim claim) {
+        int shard = cluster.getShardIds().stream()
+                .filter(id -> !cluster.isReadOnly(id))
+                .findFirst()
+                .orElseThrow();
+        return shards.callShard(
+                        shard, new HostRequest.ClaimRoomId(HexFormat.of().formatHex(Sha256.hashText(key)), claim))
+                .thenApply(reply -> {
+                    RoomClaim firstClaim = ((HostReply.Claimed) reply).claim();
+                    if (!firstClaim.bodyHash().equals(claim.bodyHash())) {
+                        throw new ApiException(
+                                ErrorCode.BODY_DIFFERS, "idempotency_key was first used with a different body");
+                    }
+                    return firstClaim.roomId();
+                });
+    }
+
+    private static FullHttpResponse describeCreation(String roomId, boolean retry) {
+        FullHttpResponse response = Responses.createJson(
+                retry ? HttpResponseStatus.OK : HttpResponseStatus.CREATED, new CreatedRoom(roomId));
+        response.headers().set(HttpHeaderNames.LOCATION, "/v1/rooms/" + roomId);
+        return response;
+    }
+
+    private CompletableFuture<FullHttpResponse> listRooms(ApiRequest request) {
+        String after = getTextCursor(request);
+        int firstShard = RoomIds.parseShard(after);
+        if (!after.isEmpty() && firstShard < 0) {
+            throw ApiException.createFieldError("after", "the value of next in the previous page", after);
+        }
+        List<Integer> shardIds = cluster.getShardIds();
+        if (shardIds.isEmpty()) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "this node has no shard map yet");
+        }
+        return collectRooms(
+                        shardIds.stream().filter(shard -> shard >= firstShard).iterator(),
+                        after,
+                        parseListLimit(request),
+                        new ArrayList<>())
+                .thenApply(page -> Responses.createJson(HttpResponseStatus.OK, page));
+    }
+
+    /** Reads one shard after another until {@code rooms} has {@code limit} elements. */
+    private CompletableFuture<RoomPage> collectRooms(
+            Iterator<Integer> shardIds, String after, int limit, List<RoomSummary> rooms) {
+        if (!shardIds.hasNext()) {
+            return CompletableFuture.completedFuture(new RoomPage(rooms, null));
+        }
+        int shard = shardIds.next();
+        return shards.callShard(
+                        shard,
+                        new HostRequest.ListRooms(
+                                shard == RoomIds.parseShard(after) ? after : "", limit - rooms.size()))
+                .thenComposeAsync(
+                        reply -> {
+                            HostReply.RoomList list = (HostReply.RoomList) reply;
+                            for (ListedRoom room : list.rooms()) {
+                                rooms.add(new RoomSummary(
+                                        room.roomId(),
+                                        room.name(),
+                                        room.closed(),
+                                        room.playerCount(),
+                                        room.lastQuestion(),
+                                        room.questionOpen()));
+                            }
+                            return rooms.size() == limit && (list.hasMore() || shardIds.hasNext())
+                                    ? CompletableFuture.completedFuture(
+                                            new RoomPage(rooms, rooms.getLast().roomId()))
+                                    : collectRooms(shardIds, after, limit, rooms);
+                        },
+                        workers);
+    }
+
+    private CompletableFuture<FullHttpResponse> closeRoom(ApiRequest request) {
+        return shards.changeRoom(getRoomId(request), new HostRequest.CloseRoom(getRoomId(request)));
+    }
+
+    private CompletableFuture<FullHttpResponse> deleteRoom(ApiRequest request) {
+        return shards.changeRoom(getRoomId(request), new HostRequest.DeleteRoom(getRoomId(request)));
     }
 
     private CompletableFuture<FullHttpResponse> getRoom(ApiRequest request) {
@@ -89,32 +181,10 @@ final class RoomRoutes {
                 Durations.toMillis(state.settings().minAllowanceMicros()),
                 Durations.toMillis(state.settings().maxLinkDelayMicros()),
                 endpoints.selectEndpoints(roomId, 0),
-                null,
-                null,
-                false);
-    }
-
-    private CompletableFuture<FullHttpResponse> createTokens(ApiRequest request) {
-        String roomId = request.getPathParameter("room_id");
-        TokenRequest tokenRequest = RequestDecoder.decodeTokenRequest(request.body());
-        return shards.callRoom(
-                        roomId,
-                        new HostRequest.ReserveTokens(
-                                roomId, tokenRequest.playerIds().size()))
-                .thenApplyAsync(
-                        reply -> issueTokens(roomId, tokenRequest, ((HostReply.TokensReserved) reply).firstOrdinal()),
-                        workers);
-    }
-
-    private FullHttpResponse issueTokens(String roomId, TokenRequest request, long firstOrdinal) {
-        Duration lifetime = Duration.ofSeconds(request.lifetimeS());
-        List<PlayerGrant> grants = new ArrayList<>();
-        for (String playerId : request.playerIds()) {
-            grants.add(new PlayerGrant(
-                    playerId,
-                    security.issuePlayerToken(roomId, playerId, lifetime),
-                    endpoints.selectEndpoints(roomId, firstOrdinal + grants.size())));
-        }
-        return Responses.createJson(HttpResponseStatus.OK, new TokenResponse(grants));
+                state.metadata().name(),
+                state.metadata().retentionSeconds() == 0
+                        ? null
+                        : state.metadata().retentionSeconds(),
+                state.closed());
     }
 }

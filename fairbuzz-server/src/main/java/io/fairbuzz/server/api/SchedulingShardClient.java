@@ -30,6 +30,9 @@ final class SchedulingShardClient implements ShardClient {
         return switch (request) {
             case HostRequest.GetRuling read -> readRuling(read, page -> client.sendRequest(shard, page), cancellation);
             case HostRequest.GetFeed read -> readFeed(shard, read, cancellation);
+            case HostRequest.ListAnswers list
+            when list.limit() > MAX_SMALL_ITEM_COUNT ->
+                scheduleRead(list.roomId(), () -> client.sendRequest(shard, request), cancellation);
             case HostRequest.ExportValues _ ->
                 scheduleRead(Integer.toString(shard), () -> client.sendRequest(shard, request), cancellation);
             // The bulk work is the signing, which follows the reply.
@@ -65,8 +68,9 @@ final class SchedulingShardClient implements ShardClient {
     private CompletableFuture<HostReply> readFeed(int shard, HostRequest.GetFeed read, Cancellation cancellation) {
         int shortLimit = Math.min(read.limit(), HostLimits.DEFAULT_FEED_PAGE_SIZE);
         return cancellation
-                .registerFuture(
-                        client.sendRequest(shard, new HostRequest.GetFeed(read.after(), shortLimit, read.waitMillis())))
+                .registerFuture(client.sendRequest(
+                        shard,
+                        new HostRequest.GetFeed(read.after(), shortLimit, read.waitMillis(), read.rulingsOnly())))
                 .thenCompose(reply -> reply instanceof HostReply.FeedPage page
                                 && shortLimit < read.limit()
                                 && page.cursor() - read.after() >= shortLimit

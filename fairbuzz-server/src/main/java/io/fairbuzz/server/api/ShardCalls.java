@@ -2,10 +2,17 @@ package io.fairbuzz.server.api;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.ListedQuestion;
+import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.server.cluster.ClusterAdmin;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.shard.ShardClient;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends requests to shards. A {@link HostReply.Failure} fails the returned future with an {@link ApiException}. */
@@ -24,13 +31,31 @@ final class ShardCalls {
         return callShard(RoomIds.parseShard(roomId), request, ErrorCode.ROOM_NOT_FOUND, describeRoom(roomId));
     }
 
+    /** Responds with 204 once the command {@code request} is durable. */
+    CompletableFuture<FullHttpResponse> changeRoom(String roomId, HostRequest request) {
+        return callRoom(roomId, request)
+                .thenApply(_ -> new DefaultFullHttpResponse(
+                        HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT, Unpooled.EMPTY_BUFFER));
+    }
+
+    CompletableFuture<ListedQuestion> readQuestion(String roomId, int question) {
+        return callRoom(roomId, new HostRequest.GetQuestion(roomId, question))
+                .thenApply(reply -> ((HostReply.QuestionList) reply).questions().getFirst());
+    }
+
     /** {@code shard} is negative if {@code partitionId} is malformed. */
     CompletableFuture<HostReply> callFeed(String partitionId, int shard, HostRequest request) {
         return callShard(
                 shard, request, ErrorCode.FEED_NOT_FOUND, "feed id=" + ApiException.truncateValue(partitionId));
     }
 
-    CompletableFuture<HostReply> callBackup(int shard, HostRequest request) {
+    /** Sends one request about several rooms to their shard, which is negative for malformed room IDs. Never throws. */
+    CompletableFuture<HostReply> callRooms(int shard, HostRequest request) {
+        return CompletableFuture.completedFuture(request)
+                .thenCompose(_ -> callShard(shard, request, ErrorCode.ROOM_NOT_FOUND, "the room"));
+    }
+
+    CompletableFuture<HostReply> callShard(int shard, HostRequest request) {
         return callShard(shard, request, ErrorCode.FEED_NOT_FOUND, "shard=" + shard);
     }
 
@@ -73,6 +98,10 @@ final class ShardCalls {
         });
     }
 
+    static ApiException createRoomError(HostReply.Reason reason, String roomId) {
+        return createError(reason, describeRoom(roomId));
+    }
+
     private static String describeRoom(String roomId) {
         return "room_id=" + ApiException.truncateValue(roomId);
     }
@@ -97,7 +126,7 @@ final class ShardCalls {
             case CURSOR_OUT_OF_RANGE ->
                 new ApiException(
                         ErrorCode.INVALID_FIELD,
-                        "after must be a cursor returned by " + subject + ", but is past its last ruling");
+                        "after must be a cursor returned by " + subject + ", but is past its end");
             case READ_ONLY ->
                 new ApiException(ErrorCode.ROOM_READ_ONLY, subject + " was restored from a backup and is read-only");
             case NOT_IN_BACKUP ->
@@ -105,6 +134,22 @@ final class ShardCalls {
                         ErrorCode.NOT_IN_BACKUP,
                         "the restored backup does not hold this data of " + subject
                                 + ", which may have been written after the backup");
+            case ROOM_CLOSED ->
+                new ApiException(ErrorCode.ROOM_CLOSED, subject + " is closed, and its outcomes are final");
+            case ROOM_DELETED -> new ApiException(ErrorCode.ROOM_DELETED, subject + " was deleted");
+            case QUESTION_OPEN ->
+                new ApiException(
+                        ErrorCode.QUESTION_OPEN,
+                        "the last question of " + subject + " is open; wait for its ruling or void it");
+            case PLAYER_NOT_FOUND ->
+                new ApiException(
+                        ErrorCode.PLAYER_NOT_FOUND,
+                        "player_id had neither a seat nor an answer in this question of " + subject);
+            case TOO_MANY_JUDGEMENTS ->
+                new ApiException(
+                        ErrorCode.TOO_MANY_JUDGEMENTS,
+                        "this question of " + subject + " has the maximum of " + Judgements.MAX_DISQUALIFICATION_COUNT
+                                + " disqualifications");
             case UNAVAILABLE ->
                 new ApiException(
                         ErrorCode.UNAVAILABLE,

@@ -3,11 +3,12 @@ package io.fairbuzz.server.gateway;
 import io.fairbuzz.core.gateway.Gateway;
 import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.server.auth.ClientSecurity;
-import io.fairbuzz.server.auth.PlayerIdentity;
+import io.fairbuzz.server.auth.PlayerToken;
 import io.fairbuzz.server.shard.BurstThrottle;
 import io.fairbuzz.server.shard.LinkRouter;
 import java.security.SecureRandom;
@@ -17,10 +18,13 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds one event loop's {@link Gateway} with joins, packets and time. Methods run on that loop unless they say otherwise. */
 final class GatewayDriver implements PlayerService {
+    /** Exceeds the longest question, during which the primary admits a token that was valid at the opening. */
+    private static final long MAX_EXPIRED_TOKEN_AGE_MICROS = 600_000_000;
 
     /** A packet beyond this count is dropped; the core detects the gap and replays. */
     private static final int INBOX_CAPACITY = 65_536;
@@ -73,14 +77,26 @@ final class GatewayDriver implements PlayerService {
 
     @Override
     public @Nullable PlayerListener acceptJoin(PlayerChannel channel, ClientMessage.Join join) {
-        PlayerIdentity identity = security.verifyPlayerToken(join.token());
-        if (identity == null) {
-            channel.close(CloseCodes.INVALID_TOKEN, "the token is invalid or expired");
+        PlayerToken token = security.readPlayerToken(join.token());
+        long lifetimeMicros = token == null
+                ? 0
+                : Math.min(TimeUnit.MICROSECONDS.convert(token.remainingLifetime()), Long.MAX_VALUE / 2);
+        if (token == null || lifetimeMicros < -MAX_EXPIRED_TOKEN_AGE_MICROS) {
+            channel.close(
+                    CloseCodes.INVALID_TOKEN,
+                    token == null ? "the token is invalid" : ResultFrames.getWireName(DisconnectReason.TOKEN_EXPIRED));
             return null;
         }
 
-        JoinedPlayer player =
-                new JoinedPlayer(gateway, channel, identity, join.sessionId(), endpoints, prefixCache, players::remove);
+        JoinedPlayer player = new JoinedPlayer(
+                gateway,
+                channel,
+                token.identity(),
+                join.sessionId(),
+                GatewayEventLoop.getNowMicros() + lifetimeMicros,
+                endpoints,
+                prefixCache,
+                players::remove);
         players.add(player);
         return player;
     }

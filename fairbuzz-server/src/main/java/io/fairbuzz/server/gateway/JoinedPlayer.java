@@ -1,12 +1,17 @@
 package io.fairbuzz.server.gateway;
 
+import static io.fairbuzz.server.gateway.ResultFrames.getWireName;
+
 import io.fairbuzz.core.gateway.Gateway;
 import io.fairbuzz.core.gateway.PlayerConnection;
 import io.fairbuzz.core.gateway.PlayerSession;
 import io.fairbuzz.core.gateway.SharedPrompt;
+import io.fairbuzz.core.link.SessionIdentity;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
 import io.fairbuzz.core.timing.Timeouts;
@@ -15,15 +20,11 @@ import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import io.fairbuzz.server.auth.PlayerIdentity;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Translates between one connection's wire messages and its session in the core. */
 final class JoinedPlayer implements PlayerListener, PlayerConnection {
-    private static final Map<Enum<?>, String> WIRE_NAMES = new ConcurrentHashMap<>();
 
     /** A client that ignores {@code move} is closed between two questions, or after this long. */
     private static final long MAX_MOVE_MICROS = 15_000_000;
@@ -53,6 +54,7 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
             PlayerChannel channel,
             PlayerIdentity identity,
             String sessionId,
+            long tokenExpiresAt,
             EndpointProvider endpoints,
             FramePrefixCache prefixCache,
             Consumer<JoinedPlayer> onClosed) {
@@ -61,7 +63,12 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
         this.onClosed = onClosed;
         this.channel = channel;
         this.identity = identity;
-        this.session = gateway.joinPlayer(this, identity.roomId(), identity.playerId(), sessionId);
+        this.session = gateway.joinRoom(
+                this,
+                identity.spectator()
+                        ? SessionIdentity.ofSpectator(identity.roomId(), identity.playerId())
+                        : SessionIdentity.ofPlayer(identity.roomId(), identity.playerId(), sessionId),
+                tokenExpiresAt);
     }
 
     /** Asks the client to join another node, or closes a connection that has not done so. Returns whether it did either. */
@@ -134,7 +141,8 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
             ownUrl = urls.getFirst();
         }
         welcomed = true;
-        channel.sendMessage(new ServerMessage.Welcome(identity.roomId(), identity.playerId(), urls));
+        channel.sendMessage(
+                new ServerMessage.Welcome(identity.roomId(), identity.playerId(), urls, ownUrl, identity.spectator()));
     }
 
     @Override
@@ -177,27 +185,34 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
         if (ruling.summary().question() >= openQuestion) {
             openQuestion = 0;
         }
-        ServerMessage.Outcome you = new ServerMessage.Outcome(
-                getWireName(outcome.getStatus()),
-                outcome.rank() > 0 ? outcome.rank() : null,
-                outcome.reactionMicros() == Durations.UNKNOWN ? null : outcome.reactionMicros(),
-                outcome.refusal() == null ? null : getWireName(outcome.refusal()));
-        channel.sendFrame(new OutboundFrame.Ruling(prefixCache.getRulingPrefix(ruling), you));
+
+        channel.sendFrame(
+                new OutboundFrame.Ruling(prefixCache.getRulingPrefix(ruling), ResultFrames.convertOutcome(outcome)));
+    }
+
+    @Override
+    public void sendRecap(QuestionRecap recap) {
+        channel.sendMessage(ResultFrames.convertRecap(recap));
+    }
+
+    @Override
+    public void sendOutcome(OutcomeNotice notice) {
+        channel.sendMessage(ResultFrames.convertNotice(notice, identity.playerId()));
     }
 
     @Override
     public void close(DisconnectReason reason) {
         int code = switch (reason) {
-            case UNKNOWN_ROOM, BANNED, REMOVED, ROOM_CLOSED -> CloseCodes.INVALID_TOKEN;
-            case PRIMARY_UNREACHABLE, IDLE_TIMEOUT, TOO_MANY_CONNECTIONS, DRAINING, OVERLOADED ->
-                CloseCodes.TRY_NEXT_ENDPOINT;
+            case UNKNOWN_ROOM, TOKEN_EXPIRED, BANNED, REMOVED, ROOM_CLOSED -> CloseCodes.INVALID_TOKEN;
+            case PRIMARY_UNREACHABLE,
+                    TOKEN_RENEWAL_REQUIRED,
+                    IDLE_TIMEOUT,
+                    TOO_MANY_CONNECTIONS,
+                    DRAINING,
+                    OVERLOADED -> CloseCodes.TRY_NEXT_ENDPOINT;
             case SESSION_REPLACED -> CloseCodes.REPLACED;
             case TOO_MANY_ANSWERS -> CloseCodes.POLICY_VIOLATION;
         };
         channel.close(code, getWireName(reason));
-    }
-
-    private static String getWireName(Enum<?> constant) {
-        return WIRE_NAMES.computeIfAbsent(constant, key -> key.name().toLowerCase(Locale.ROOT));
     }
 }

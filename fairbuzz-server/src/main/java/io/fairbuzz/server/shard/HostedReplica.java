@@ -35,12 +35,13 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
 
     final ShardThread thread;
     final Archive archive;
+    final RocksStore store;
     final boolean readOnly;
     final LongPolls longPolls = new LongPolls();
 
     private final int shard;
     private final Services services;
-    private final RocksStore store;
+
     private final CompletableFuture<ReplicatedLog> startedLog = new CompletableFuture<>();
 
     /** Owned by {@link #thread}. */

@@ -3,6 +3,7 @@ package io.fairbuzz.server.shard;
 import io.fairbuzz.core.host.HostQueries;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.QueryStep;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -22,7 +23,7 @@ final class RequestServer implements AutoCloseable {
 
     private final Semaphore activeRequests = new Semaphore(MAX_ACTIVE_REQUESTS);
 
-    /** Reads stored rulings, which may be large or on disk, away from the shard threads. */
+    /** Reads rulings, feeds and lists, which may be large or on disk, away from the shard threads. */
     private final ExecutorService readThreads = Executors.newFixedThreadPool(
             READ_THREAD_COUNT,
             Thread.ofPlatform().name("ruling-read-", 0).daemon().factory());
@@ -92,14 +93,28 @@ final class RequestServer implements AutoCloseable {
                 .thenCompose(stored -> stored.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> hosted.getLog()
                                 .confirmRead()
-                                .thenApplyAsync(_ -> answerQuery(hosted, request), hosted.thread)));
+                                .thenComposeAsync(_ -> runSteps(hosted, startQuery(hosted, request)), hosted.thread)));
     }
 
-    private static HostReply answerQuery(HostedReplica hosted, HostRequest request) {
+    private static QueryStep startQuery(HostedReplica hosted, HostRequest request) {
         String leader = hosted.getLog().getLeader();
         return leader == null
-                ? new HostReply.Failure(HostReply.Reason.UNAVAILABLE)
-                : new HostQueries(hosted.getReplica().getState(), hosted.readOnly).answerQuery(request, leader);
+                ? new QueryStep.Done(new HostReply.Failure(HostReply.Reason.UNAVAILABLE))
+                : new HostQueries(
+                                hosted.getReplica().getState(),
+                                hosted.readOnly,
+                                hosted.getReplica()::getQuestionAgeMicros)
+                        .startQuery(request, leader);
+    }
+
+    private CompletableFuture<HostReply> runSteps(HostedReplica hosted, QueryStep step) {
+        return switch (step) {
+            case QueryStep.Done done -> CompletableFuture.completedFuture(done.reply());
+            case QueryStep.ReadArchive read ->
+                CompletableFuture.supplyAsync(read.next(), readThreads).thenCompose(next -> runSteps(hosted, next));
+            case QueryStep.ReadState read ->
+                CompletableFuture.supplyAsync(read.next(), hosted.thread).thenCompose(next -> runSteps(hosted, next));
+        };
     }
 
     private CompletableFuture<Optional<HostReply>> findStoredRuling(HostedReplica hosted, HostRequest request) {

@@ -91,6 +91,11 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
         MessageType type = switch (request) {
             case HostRequest.GetRuling _,
                     HostRequest.GetFeed _,
+                    HostRequest.ListRooms _,
+                    HostRequest.ListPlayers _,
+                    HostRequest.ListQuestions _,
+                    HostRequest.GetQuestion _,
+                    HostRequest.ListAnswers _,
                     HostRequest.ExportValues _,
                     HostRequest.ImportValues _ -> MessageType.HOST_READ;
             default -> MessageType.HOST_REQUEST;
@@ -133,6 +138,9 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
         }
 
         private void tryNextReplica(Iterator<String> nodeIds) {
+            if (result.isCancelled()) {
+                return;
+            }
             long remainingWaitMillis = request.waitMillis() - getElapsedMillis();
             if (remainingWaitMillis < -RETRY_TIMEOUT_MILLIS) {
                 result.complete(UNAVAILABLE);

@@ -1,5 +1,8 @@
 package io.fairbuzz.server.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.archive.KeyRange;
 import io.fairbuzz.core.archive.KeyValueStore;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.server.FatalError;
@@ -8,24 +11,35 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -50,7 +64,13 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     // Shared by all stores of the process, and never closed.
     private static final Cache BLOCK_CACHE = new LRUCache(32 * MEBIBYTE, 2);
     private static final WriteOptions WITHOUT_LOG = new WriteOptions().setDisableWAL(true);
-    private static final Options OPTIONS = new Options()
+    /** In {@link #deferredWrites}, by identity. */
+    private static final byte[] DELETED = new byte[0];
+
+    /** Ranges with less data between them are compacted together, because they probably share a file. */
+    private static final long MIN_COMPACTION_GAP_BYTES = 64 * MEBIBYTE;
+
+    private static final Options OPTIONS = new Options(createDatabaseOptions(), new ColumnFamilyOptions())
             .setCreateIfMissing(true)
             .setParanoidChecks(true)
             .setAvoidFlushDuringShutdown(true)
@@ -77,6 +97,10 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         T run() throws RocksDBException, IOException;
     }
 
+    private interface EntryVisitor {
+        boolean visitEntry(RocksIterator iterator) throws RocksDBException;
+    }
+
     private final Path directory;
 
     /** Held for reading during each use of {@link #database}, and for writing to replace or close it. */
@@ -85,6 +109,11 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     /** The writes since {@link #freezeDatabase}. */
     private final ConcurrentSkipListMap<byte[], byte[]> deferredWrites =
             new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
+
+    private final CompactRangeOptions compaction = new CompactRangeOptions()
+            .setExclusiveManualCompaction(false)
+            .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)
+            .setCanceled(false);
 
     private RocksDB database;
     private boolean frozen;
@@ -100,8 +129,10 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
 
     /** Replaces the contents with a checkpoint, which is left unchanged. */
     public void loadCheckpoint(List<Path> checkpointFiles) throws IOException {
+        compaction.setCanceled(true);
         lifecycleLock.writeLock().lock();
         try {
+            compaction.setCanceled(false);
             database.close();
             deferredWrites.clear();
             database = createDatabase(directory, checkpointFiles);
@@ -140,7 +171,10 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     @Override
     public byte @Nullable [] get(byte[] key) {
         byte[] deferred = deferredWrites.get(key);
-        return deferred != null ? deferred : runOperation(() -> database.get(key));
+        if (deferred == null) {
+            return runOperation(() -> database.get(key));
+        }
+        return deferred == DELETED ? null : deferred;
     }
 
     @Override
@@ -150,46 +184,130 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
             return;
         }
         runOperation(() -> {
-            database.put(WITHOUT_LOG, key, value);
+            if (value == DELETED) {
+                database.delete(WITHOUT_LOG, key);
+            } else {
+                database.put(WITHOUT_LOG, key, value);
+            }
             return true;
         });
     }
 
-    /** For the writing thread. */
     @Override
-    public List<StoredValue> scan(byte[] afterKey, int minBytes) {
-        return runOperation(() -> {
-            TreeMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
-            try (RocksIterator iterator = database.newIterator()) {
-                long byteCount = 0;
-                for (iterator.seek(Arrays.copyOf(afterKey, afterKey.length + 1));
-                        iterator.isValid() && byteCount < minBytes;
-                        iterator.next()) {
-                    byte[] key = iterator.key();
-                    byte[] value = iterator.value();
-                    values.put(key, value);
-                    byteCount += key.length + value.length;
+    public void delete(byte[] key) {
+        put(key, DELETED);
+    }
+
+    @Override
+    public void scan(KeyRange range, Predicate<StoredValue> visitor) {
+        // Copied before the iterator is created, so that a write which moves to the database meanwhile is in one of
+        // them.
+        TreeMap<byte[], byte[]> pending = new TreeMap<>(Arrays::compareUnsigned);
+        deferredWrites.subMap(range.start(), range.end()).forEach(pending::put);
+        Predicate<Map.Entry<byte[], byte[]>> visitEntry =
+                entry -> entry.getValue() == DELETED || visitor.test(new StoredValue(entry.getKey(), entry.getValue()));
+        boolean reachedEnd = iterateRange(range, iterator -> {
+            byte[] key = iterator.key();
+            pending.putIfAbsent(key, iterator.value());
+            while (!pending.isEmpty() && Arrays.compareUnsigned(pending.firstKey(), key) <= 0) {
+                if (!visitEntry.test(pending.pollFirstEntry())) {
+                    return false;
                 }
-                iterator.status();
-                values.putAll(
-                        iterator.isValid()
-                                ? deferredWrites.subMap(afterKey, false, values.lastKey(), true)
-                                : deferredWrites.tailMap(afterKey, false));
             }
-            return values.entrySet().stream()
-                    .map(entry -> new StoredValue(entry.getKey(), entry.getValue()))
-                    .toList();
+            return true;
         });
+        while (reachedEnd && !pending.isEmpty() && visitEntry.test(pending.pollFirstEntry())) {}
+    }
+
+    /** Deletes the keys in {@code range} that were written before the last {@link #unfreezeDatabase}. For any thread. */
+    public void deleteRange(KeyRange range) {
+        // Range tombstones would slow every read until they are compacted.
+        iterateRange(range, iterator -> {
+            database.delete(WITHOUT_LOG, iterator.key());
+            return true;
+        });
+    }
+
+    /**
+     * Rewrites the files that overlap {@code ranges} without their deleted and overwritten values. For any thread.
+     *
+     * @return false if {@link #loadCheckpoint} or {@link #close} interrupted it
+     */
+    public boolean compactRanges(List<KeyRange> ranges) {
+        List<KeyRange> sorted = ranges.stream()
+                .sorted(Comparator.comparing(KeyRange::start, Arrays::compareUnsigned))
+                .toList();
+        int firstIndex = 0;
+        for (int index = 0; index < sorted.size(); index++) {
+            byte[] end = sorted.get(index).end();
+            if (index + 1 == sorted.size()
+                    || estimateBytes(end, sorted.get(index + 1).start()) >= MIN_COMPACTION_GAP_BYTES) {
+                if (!compactRange(sorted.get(firstIndex).start(), end)) {
+                    return false;
+                }
+                firstIndex = index + 1;
+            }
+        }
+        return true;
     }
 
     @Override
     public void close() {
+        compaction.setCanceled(true);
         lifecycleLock.writeLock().lock();
         try {
             database.close();
         } finally {
             lifecycleLock.writeLock().unlock();
         }
+    }
+
+    /** Returns false if {@code visitor} ended the iteration. */
+    private boolean iterateRange(KeyRange range, EntryVisitor visitor) {
+        return runOperation(() -> {
+            try (Slice end = new Slice(range.end());
+                    ReadOptions options = new ReadOptions().setIterateUpperBound(end);
+                    RocksIterator iterator = database.newIterator(options)) {
+                for (iterator.seek(range.start()); iterator.isValid(); iterator.next()) {
+                    if (!visitor.visitEntry(iterator)) {
+                        return false;
+                    }
+                }
+                iterator.status();
+                return true;
+            }
+        });
+    }
+
+    private long estimateBytes(byte[] startKey, byte[] endKey) {
+        return runOperation(() -> {
+            try (Slice start = new Slice(startKey);
+                    Slice end = new Slice(endKey)) {
+                return database.getApproximateSizes(
+                                List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
+            }
+        });
+    }
+
+    private boolean compactRange(byte[] startKey, byte[] endKey) {
+        return runOperation(() -> {
+            try {
+                database.compactRange(database.getDefaultColumnFamily(), startKey, endKey, compaction);
+            } catch (RocksDBException exception) {
+                if (!compaction.canceled()) {
+                    throw exception;
+                }
+            }
+            return !compaction.canceled();
+        });
+    }
+
+    /** Each change starts a new manifest. An old one would keep the first and last keys of erased files, which may hold player IDs. */
+    private static DBOptions createDatabaseOptions() {
+        Properties properties = new Properties();
+        properties.setProperty("max_manifest_file_size", "1");
+        properties.setProperty("max_manifest_space_amp_pct", "0");
+        return requireNonNull(DBOptions.getDBOptionsFromProps(properties));
     }
 
     private <T extends @Nullable Object> T runOperation(Operation<T> operation) {

@@ -101,7 +101,8 @@ final class ScratchCluster implements AutoCloseable {
         LinkRouter router = new LinkRouter(transport, map);
         ShardHost shards = addComponent(new ShardHost(directory, replication, router, map, () -> true, meters));
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, map, shards));
-        HostApi hostApi = addComponent(new HostApi(shardClient, map, cluster, transport, security, meters, () -> true));
+        HostApi hostApi =
+                addComponent(new HostApi(shardClient, map, cluster, transport, security, meters, () -> true, 0));
         ClientPort port = addComponent(ClientPort.start(
                 new ClientPortOptions(anyPort, 1, 1000, null, hostApi::configurePipeline, meters),
                 router,

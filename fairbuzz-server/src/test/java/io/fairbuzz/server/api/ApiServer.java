@@ -46,7 +46,7 @@ final class ApiServer implements ShardClient, AutoCloseable {
 
     final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final HostApi api = new HostApi(
-            this, cluster.getView(), cluster, cluster.createTransport("n0"), security, meters, () -> ready, LIMITS);
+            this, cluster.getView(), cluster, cluster.createTransport("n0"), security, meters, () -> ready, 0, LIMITS);
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

@@ -40,7 +40,9 @@ public final class DecoderFuzzer {
     private static final List<Decoder> DECODERS = List.of(
             DecoderFuzzer::checkClientFrame,
             DecoderFuzzer::checkQuestion,
-            RequestDecoder::decodeRoomSettings,
+            body -> RequestDecoder.decodeRoom(body, 0),
+            RequestDecoder::decodeReason,
+            RequestDecoder::decodeBulkOpening,
             RequestDecoder::decodeTokenRequest,
             input -> ServerMessageCodec.decode(input, 0, input.length),
             input -> SECURITY.verifyPlayerToken(new String(input, UTF_8)),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.Answer;
@@ -110,9 +111,9 @@ class HostApiTest {
         String roomId = readJson(server.call("POST", "/v1/rooms", "{\"max_link_delay_ms\":1500}"), 201)
                 .get("room_id")
                 .asText();
-        RoomSettings settings = new RoomSettings(1_200_000, 1_500_000);
+        RoomSettings settings = new RoomSettings(1_000_000, 1_500_000);
         assertThat(server.shardRequests).containsExactly(new HostRequest.CreateRoom(roomId, settings));
-        server.setReply(new HostReply.RoomState("n7", settings, 5, 2, true));
+        server.setReply(new HostReply.RoomState("n7", settings, 5, 2, true, RoomMetadata.NONE, false));
         assertThat(readJson(server.call("GET", ROOM_PATH, ""), 200).get("replicas"))
                 .map(JsonNode::asText)
                 .containsExactly("n1", "n2", "n0", "n7");
@@ -149,6 +150,8 @@ class HostApiTest {
         "PREVIOUS_QUESTION_OPEN,409,previous_question_open",
         "QUESTION_OUT_OF_ORDER,409,question_out_of_order",
         "READ_ONLY,409,room_read_only",
+        "ROOM_CLOSED,409,room_closed",
+        "ROOM_DELETED,410,room_deleted",
         "NOT_IN_BACKUP,410,not_in_backup",
         "UNAVAILABLE,503,unavailable",
         "OVERLOADED,429,overloaded"
@@ -170,7 +173,7 @@ class HostApiTest {
         "GET,/questions/1/answers/%0A,400,invalid_field",
         "PUT,/questions/4294967297,409,question_out_of_order",
         "POST,/questions/1,405,method_not_allowed",
-        "GET,/players,404,route_not_found"
+        "GET,/seats,404,route_not_found"
     })
     void rejectsInvalidTargetsBeforeTheShard(String method, String suffix, int status, String code) throws Exception {
         assertProblem(server.call(method, ROOM_PATH + suffix, "{\"prompt\":1}"), status, code);
@@ -192,7 +195,7 @@ class HostApiTest {
         assertThat(server.call("GET", QUESTION_PATH + "/ruling?wait_ms=30000&offset=2&limit=3", "")
                         .statusCode())
                 .isEqualTo(202);
-        server.setReply(new HostReply.FeedPage(List.of(RulingEncoderTest.SUMMARY), 8));
+        server.setReply(new HostReply.FeedPage(List.of(), 8, true));
         assertThat(readJson(server.call("GET", "/v1/feeds/2?after=7", ""), 200)
                         .get("cursor")
                         .textValue())

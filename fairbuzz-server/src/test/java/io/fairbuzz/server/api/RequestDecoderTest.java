@@ -127,7 +127,7 @@ class RequestDecoderTest {
 
     @Test
     void rejectsUnknownFieldsOfRoomsTokensAndArrayElements() {
-        assertThatThrownBy(() -> RequestDecoder.decodeRoomSettings(HostJson.encode(Map.of("min_allowance", 1))))
+        assertThatThrownBy(() -> RequestDecoder.decodeRoom(HostJson.encode(Map.of("min_allowance", 1)), 0))
                 .hasMessageEndingWith("min_allowance_ms");
         assertThatThrownBy(() -> RequestDecoder.decodeTokenRequest(HostJson.encode(Map.of("lifetime", 1))))
                 .hasMessageEndingWith("lifetime_s");
@@ -159,11 +159,8 @@ class RequestDecoderTest {
         assertLimit(128, size -> decodePrompt("1,\"correct_choices\":[\"😀" + "a".repeat(size - 4) + "\"]"));
         assertLimit(64, size -> decodePlayerIds(List.of("é" + "a".repeat(size - 2))));
         assertLimit(1_000, count -> decodePlayerIds(Collections.nCopies(count, "p")));
-        assertLimit(
-                30_000,
-                value -> RequestDecoder.decodeRoomSettings(HostJson.encode(Map.of("max_link_delay_ms", value))));
-        assertLimit(
-                3_000, value -> RequestDecoder.decodeRoomSettings(HostJson.encode(Map.of("min_allowance_ms", value))));
+        assertLimit(30_000, value -> RequestDecoder.decodeRoom(HostJson.encode(Map.of("max_link_delay_ms", value)), 0));
+        assertLimit(3_000, value -> RequestDecoder.decodeRoom(HostJson.encode(Map.of("min_allowance_ms", value)), 0));
     }
 
     @Property(seed = "7", tries = 3_000)

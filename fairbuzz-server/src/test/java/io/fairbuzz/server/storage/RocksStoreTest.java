@@ -3,6 +3,7 @@ package io.fairbuzz.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fairbuzz.core.archive.KeyRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ class RocksStoreTest {
         try (var store = new RocksStore(directory.resolve("store"))) {
             store.put(toBytes(1), toBytes(10));
             store.put(toBytes(200), toBytes(20));
+            store.put(toBytes(255), toBytes(30));
             store.freezeDatabase();
             store.put(toBytes(1), toBytes(11));
             store.put(toBytes(2), toBytes(12));
@@ -32,8 +34,11 @@ class RocksStoreTest {
             store.saveCheckpoint(checkpoint);
             assertThat(store.get(toBytes(1))).containsExactly(11);
             assertThat(scanValues(store)).containsExactly(11, 12, 20, 21);
+            store.delete(toBytes(200));
+            assertThat(store.get(toBytes(200))).isNull();
+            assertThat(scanValues(store)).containsExactly(11, 12, 21);
             store.unfreezeDatabase();
-            assertThat(scanValues(store)).containsExactly(11, 12, 20, 21);
+            assertThat(scanValues(store)).containsExactly(11, 12, 21);
 
             store.loadCheckpoint(Directories.listFiles(checkpoint));
             assertThat(scanValues(store)).containsExactly(10, 20);
@@ -52,9 +57,10 @@ class RocksStoreTest {
 
     static List<Integer> scanValues(RocksStore store) {
         var values = new ArrayList<Integer>();
-        for (var page = store.scan(new byte[0], 1);
+        var range = new KeyRange(toBytes(0), toBytes(255));
+        for (var page = store.listValues(range, 2);
                 !page.isEmpty();
-                page = store.scan(page.getLast().key(), 1)) {
+                page = store.listValues(range.startAfter(page.getLast().key()), 2)) {
             page.forEach(stored -> values.add((int) stored.value()[0]));
         }
         return values;

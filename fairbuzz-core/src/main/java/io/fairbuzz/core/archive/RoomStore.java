@@ -1,0 +1,104 @@
+package io.fairbuzz.core.archive;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The headers, idempotency keys, expiries and tombstones of a shard's rooms. One thread writes, and any may read. */
+public final class RoomStore {
+    private static final byte[] NO_VALUE = new byte[0];
+
+    private final KeyValueStore store;
+
+    RoomStore(KeyValueStore store) {
+        this.store = store;
+    }
+
+    public void putHeader(String roomId, RoomHeader header) {
+        store.put(ArchiveKeys.createRoomKey(roomId), header.encode());
+    }
+
+    public @Nullable RoomHeader findHeader(String roomId) {
+        return store.findValue(ArchiveKeys.createRoomKey(roomId), RoomHeader::read);
+    }
+
+    /** Returns, in order, the headers of the first {@code limit} rooms after {@code afterRoomId}, which may be empty. */
+    public Map<String, RoomHeader> listHeaders(String afterRoomId, int limit) {
+        Map<String, RoomHeader> headers = new LinkedHashMap<>();
+        for (StoredValue stored :
+                store.listValues(ArchiveKeys.ROOMS.startAfter(ArchiveKeys.createRoomKey(afterRoomId)), limit)) {
+            headers.put(ArchiveKeys.parseRoomId(stored.key()), RoomHeader.read(new BinaryReader(stored.value())));
+        }
+        return headers;
+    }
+
+    public void putClaim(String keyHash, RoomClaim claim) {
+        store.put(ArchiveKeys.createRoomClaimKey(keyHash), claim.encode());
+    }
+
+    public @Nullable RoomClaim findClaim(String keyHash) {
+        return store.findValue(ArchiveKeys.createRoomClaimKey(keyHash), RoomClaim::read);
+    }
+
+    public void putRetentionTick(long tick) {
+        store.put(
+                ArchiveKeys.createRetentionClockKey(),
+                new BinaryWriter().writeNumber(tick).toByteArray());
+    }
+
+    public long readRetentionTick() {
+        return Objects.requireNonNullElse(
+                store.findValue(ArchiveKeys.createRetentionClockKey(), BinaryReader::readLong), 0L);
+    }
+
+    public void putExpiry(RoomExpiry expiry) {
+        store.put(ArchiveKeys.createExpiryKey(expiry), expiry.encode());
+    }
+
+    public void deleteExpiry(RoomExpiry expiry) {
+        store.delete(ArchiveKeys.createExpiryKey(expiry));
+    }
+
+    /** Returns the {@code limit} earliest expiries. */
+    public List<RoomExpiry> listExpiries(int limit) {
+        return store.listValues(ArchiveKeys.EXPIRIES, limit, RoomExpiry::read);
+    }
+
+    /** Replaces the header with a tombstone. The room's other values stay, never served, until each replica erases them. */
+    public void deleteRoom(String roomId) {
+        store.put(ArchiveKeys.createTombstoneKey(roomId), NO_VALUE);
+        store.put(ArchiveKeys.createPendingErasureKey(roomId), NO_VALUE);
+        store.delete(ArchiveKeys.createRoomKey(roomId));
+    }
+
+    public boolean isDeleted(String roomId) {
+        return store.get(ArchiveKeys.createTombstoneKey(roomId)) != null;
+    }
+
+    /** Returns deleted rooms whose bytes may remain in this replica's files. A snapshot carries the list with those bytes. */
+    public List<String> listPendingErasures(int limit) {
+        return store.listValues(ArchiveKeys.PENDING_ERASURES, limit).stream()
+                .map(stored -> ArchiveKeys.parseRoomId(stored.key()))
+                .toList();
+    }
+
+    public void markErased(String roomId) {
+        store.delete(ArchiveKeys.createPendingErasureKey(roomId));
+    }
+
+    /** Returns the keys to delete for {@code roomIds}. */
+    public static List<KeyRange> listDataRanges(List<String> roomIds) {
+        return roomIds.stream()
+                .flatMap(roomId -> ArchiveKeys.createRoomDataRanges(roomId).stream())
+                .toList();
+    }
+
+    /** Returns the keys whose overwritten values may hold data of any room. */
+    public static KeyRange getSharedDataRange() {
+        return KeyRange.ofPrefix(ArchiveKeys.createLiveStateKey());
+    }
+}

@@ -1,0 +1,61 @@
+package io.fairbuzz.core.archive;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The players that each room knows, with or without a seat. One thread writes, and any may read. */
+public final class RosterStore {
+    private final KeyValueStore store;
+
+    RosterStore(KeyValueStore store) {
+        this.store = store;
+    }
+
+    public void addInvitation(String roomId, String playerId) {
+        if (findEntry(roomId, playerId) == null) {
+            putEntry(roomId, new RosterEntry(playerId, false, null));
+        }
+    }
+
+    public void markJoined(String roomId, String playerId) {
+        RosterEntry entry = findEntry(roomId, playerId);
+        if (entry == null || !entry.hasJoined()) {
+            putEntry(roomId, new RosterEntry(playerId, true, entry == null ? null : entry.banReason()));
+        }
+    }
+
+    /** A null {@code reason} lifts the ban. */
+    public void setBan(String roomId, String playerId, @Nullable String reason) {
+        RosterEntry entry = findEntry(roomId, playerId);
+        if (entry != null || reason != null) {
+            putEntry(roomId, new RosterEntry(playerId, entry != null && entry.hasJoined(), reason));
+        }
+    }
+
+    /** Keeps the entry of a banned player. */
+    public void removePlayer(String roomId, String playerId) {
+        if (!isBanned(roomId, playerId)) {
+            store.delete(ArchiveKeys.createPlayerKey(roomId, playerId));
+        }
+    }
+
+    public boolean isBanned(String roomId, String playerId) {
+        RosterEntry entry = findEntry(roomId, playerId);
+        return entry != null && entry.banReason() != null;
+    }
+
+    /** Returns the first {@code limit} entries after {@code afterPlayerId}, which may be empty, in UTF-8 order. */
+    public List<RosterEntry> listEntries(String roomId, String afterPlayerId, int limit) {
+        KeyRange range = KeyRange.ofPrefix(ArchiveKeys.createPlayerKey(roomId, ""));
+        return store.listValues(
+                range.startAfter(ArchiveKeys.createPlayerKey(roomId, afterPlayerId)), limit, RosterEntry::read);
+    }
+
+    private @Nullable RosterEntry findEntry(String roomId, String playerId) {
+        return store.findValue(ArchiveKeys.createPlayerKey(roomId, playerId), RosterEntry::read);
+    }
+
+    private void putEntry(String roomId, RosterEntry entry) {
+        store.put(ArchiveKeys.createPlayerKey(roomId, entry.playerId()), entry.encode());
+    }
+}

@@ -1,0 +1,25 @@
+package io.fairbuzz.core.host;
+
+import io.fairbuzz.core.log.LogRecord;
+import java.util.function.Consumer;
+
+/** What {@link RoomCommands} needs of the primary. Callbacks run on the shard's thread, and not at all once the term has ended. */
+public interface PrimaryControl {
+    /** Proposes {@code record} without delay. Right after it is applied, {@code completion} learns whether it took effect. */
+    void commitRecord(LogRecord record, Consumer<Boolean> completion);
+
+    /** Runs {@code action} once every record proposed so far is committed. */
+    void runAfterCommit(Runnable action);
+
+    /** Rules the room's open question without a winner, unless it is being ruled already. */
+    void voidOpenQuestion(String roomId, int question);
+
+    /** Ends the connections of a player or spectator, and proposes the release of the seat. */
+    void removePlayer(String roomId, String playerId, boolean banned);
+
+    /** Ends all connections of a closed room, and proposes the release of its seats. */
+    void removeAllPlayers(String roomId);
+
+    /** Sends the outcome of a ruled question that has judgements to the room's connections. */
+    void announceOutcome(String roomId, int question);
+}

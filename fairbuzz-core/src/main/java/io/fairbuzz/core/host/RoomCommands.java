@@ -1,0 +1,215 @@
+package io.fairbuzz.core.host;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.RoomExpiry;
+import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.log.Judgements;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.ShardState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A primary's part in room administration. Each command commits a record first, and derives its reply from the state after it, so no reply rests on
+ * stale state. A command with several commits is completed by its retry if the primary fails between them.
+ */
+public final class RoomCommands {
+    private static final HostReply DONE = new HostReply.Created(false);
+    private static final int MAX_TOKEN_COUNTERS = 20_000;
+    private static final long RETENTION_TICK_MICROS = LogRecord.AdvanceRetentionClock.TICK_SECONDS * 1_000_000L;
+    private static final int EXPIRIES_PER_ENTRY = 64;
+
+    private final ShardState state;
+    private final Archive archive;
+    private final PrimaryControl primary;
+    private final boolean appendsToFeed;
+
+    /** Tokens issued for each room in this term, least recently used first. A lost count only affects load balance. */
+    private final LinkedHashMap<String, Long> tokenCounts = new LinkedHashMap<>();
+
+    private long nextRetentionTickAt;
+
+    /** {@code readOnly} marks a restored shard. */
+    public RoomCommands(ShardState state, PrimaryControl primary, boolean readOnly, long now) {
+        this.state = state;
+        this.archive = state.getArchive();
+        this.primary = primary;
+        this.appendsToFeed = !readOnly;
+        this.nextRetentionTickAt = now + RETENTION_TICK_MICROS;
+    }
+
+    /** Returns whether a shard takes the command {@code request}. A restored one must still meet erasure requests. */
+    public static boolean isPermitted(HostRequest request, boolean readOnly) {
+        return switch (request) {
+            case HostRequest.DeleteRoom _, HostRequest.AppendEmptyEntry _ -> true;
+            case HostRequest.ImportValues _ -> readOnly;
+            default -> !readOnly;
+        };
+    }
+
+    /** Handles any command but the opening of questions. */
+    public void submitRequest(HostRequest request, Consumer<HostReply> reply) {
+        switch (request) {
+            case HostRequest.CreateRoom create ->
+                primary.commitRecord(
+                        new LogRecord.CreateRoom(create.roomId(), create.settings(), create.metadata()),
+                        effective -> reply.accept(
+                                archive.getRooms().isDeleted(create.roomId())
+                                        ? explainRejection(create.roomId())
+                                        : new HostReply.Created(!effective)));
+            case HostRequest.ClaimRoomId claim ->
+                primary.commitRecord(
+                        new LogRecord.ClaimRoomId(claim.keyHash(), claim.claim()),
+                        _ -> reply.accept(new HostReply.Claimed(
+                                requireNonNull(archive.getRooms().findClaim(claim.keyHash())))));
+            case HostRequest.ImportValues values ->
+                primary.commitRecord(new LogRecord.ImportValues(values.values()), _ -> reply.accept(DONE));
+            case HostRequest.AppendEmptyEntry _ ->
+                primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> reply.accept(DONE));
+            case HostRequest.ReserveTokens reserve ->
+                primary.commitRecord(
+                        new LogRecord.InvitePlayers(reserve.roomId(), reserve.invitedPlayerIds()),
+                        effective ->
+                                reply.accept(effective ? countTokens(reserve) : explainRejection(reserve.roomId())));
+            case HostRequest.Judge judge ->
+                primary.commitRecord(
+                        new LogRecord.Judge(judge.roomId(), judge.question(), judge.playerId(), judge.reason()),
+                        effective -> reply.accept(finishJudgement(judge, effective)));
+            case HostRequest.SetBan ban ->
+                updateRoster(
+                        ban.roomId(), new LogRecord.SetBan(ban.roomId(), ban.playerId(), ban.reason()), reply, () -> {
+                            if (ban.reason() != null) {
+                                primary.removePlayer(ban.roomId(), ban.playerId(), true);
+                            }
+                        });
+            case HostRequest.RemovePlayer remove ->
+                updateRoster(
+                        remove.roomId(),
+                        new LogRecord.RemovePlayer(remove.roomId(), remove.playerId()),
+                        reply,
+                        () -> primary.removePlayer(remove.roomId(), remove.playerId(), false));
+            case HostRequest.CloseRoom close -> closeRoom(close.roomId(), false, reply);
+            case HostRequest.DeleteRoom delete -> closeRoom(delete.roomId(), true, reply);
+            default -> throw new IllegalArgumentException("not a room command: " + request);
+        }
+    }
+
+    /** Advances the retention clock when that is due. A shard without a retention period logs nothing. */
+    public void runTimers(long now) {
+        if (now >= nextRetentionTickAt) {
+            nextRetentionTickAt = now + RETENTION_TICK_MICROS;
+            if (!archive.getRooms().listExpiries(1).isEmpty()) {
+                primary.commitRecord(new LogRecord.AdvanceRetentionClock(), _ -> checkDueExpiries());
+            }
+        }
+    }
+
+    /** Returns why a record had no effect on a room that is missing or closed. */
+    public HostReply explainRejection(String roomId) {
+        if (state.findRoom(roomId) != null) {
+            return new HostReply.Failure(HostReply.Reason.ROOM_CLOSED);
+        }
+        if (archive.getRooms().isDeleted(roomId)) {
+            return new HostReply.Failure(HostReply.Reason.ROOM_DELETED);
+        }
+        return new HostReply.Failure(appendsToFeed ? HostReply.Reason.ROOM_NOT_FOUND : HostReply.Reason.NOT_IN_BACKUP);
+    }
+
+    private HostReply countTokens(HostRequest.ReserveTokens request) {
+        Room room = requireNonNull(state.findRoom(request.roomId()));
+        long issuedCount =
+                tokenCounts.getOrDefault(room.getId(), (long) room.getSeats().size());
+        tokenCounts.putLast(room.getId(), issuedCount + request.tokenCount());
+        if (tokenCounts.size() > MAX_TOKEN_COUNTERS) {
+            tokenCounts.pollFirstEntry();
+        }
+        return new HostReply.TokensReserved(issuedCount);
+    }
+
+    private void updateRoster(String roomId, LogRecord record, Consumer<HostReply> reply, Runnable updateConnections) {
+        primary.commitRecord(record, effective -> {
+            if (effective) {
+                updateConnections.run();
+                primary.runAfterCommit(() -> reply.accept(DONE));
+            } else {
+                reply.accept(explainRejection(roomId));
+            }
+        });
+    }
+
+    private HostReply finishJudgement(HostRequest.Judge request, boolean effective) {
+        Room room = state.findRoom(request.roomId());
+        StoredJudgement judgement = Judgements.findJudgement(
+                archive.listJudgements(request.roomId(), request.question()), request.playerId());
+        if (room == null || judgement == null) {
+            return room == null || room.isClosed()
+                    ? explainRejection(request.roomId())
+                    : explainRejectedJudgement(room, request);
+        }
+        RulingHeader header = archive.findRuling(room.getId(), request.question());
+        if (header == null && judgement.playerId() == null) {
+            primary.voidOpenQuestion(room.getId(), request.question());
+        } else if (header
+                != null) { // Also for a retry, because the previous primary may have failed before its announcement.
+
+            primary.announceOutcome(room.getId(), request.question());
+        }
+        return new HostReply.Judged(
+                !effective, judgement, header == null ? null : header.summary().digest());
+    }
+
+    private HostReply explainRejectedJudgement(Room room, HostRequest.Judge request) {
+        String playerId = request.playerId();
+        if (playerId == null || request.question() > room.getLastQuestion()) {
+            return new HostReply.Failure(HostReply.Reason.QUESTION_NOT_FOUND);
+        }
+        return new HostReply.Failure(
+                Judgements.isParticipant(archive, room, request.question(), playerId)
+                        ? HostReply.Reason.TOO_MANY_JUDGEMENTS
+                        : HostReply.Reason.PLAYER_NOT_FOUND);
+    }
+
+    private void closeRoom(String roomId, boolean deletes, Consumer<HostReply> reply) {
+        primary.commitRecord(new LogRecord.CloseRoom(roomId, appendsToFeed), _ -> {
+            Room room = state.findRoom(roomId);
+            if (room == null) {
+                reply.accept(deletes && archive.getRooms().isDeleted(roomId) ? DONE : explainRejection(roomId));
+            } else if (!room.isClosed()) {
+                reply.accept(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
+            } else if (deletes) {
+                deleteClosedRoom(roomId, () -> reply.accept(DONE));
+            } else {
+                primary.removeAllPlayers(roomId);
+                primary.runAfterCommit(() -> reply.accept(DONE));
+            }
+        });
+    }
+
+    /** A closed room admits nobody, so no record of its players can follow the deletion. */
+    private void deleteClosedRoom(String roomId, Runnable completion) {
+        primary.removeAllPlayers(roomId);
+        primary.commitRecord(new LogRecord.DeleteRoom(roomId, appendsToFeed), _ -> completion.run());
+    }
+
+    private void checkDueExpiries() {
+        long tick = archive.getRooms().readRetentionTick();
+        List<RoomExpiry> dueExpiries = archive.getRooms().listExpiries(EXPIRIES_PER_ENTRY).stream()
+                .filter(expiry -> expiry.dueTick() <= tick)
+                .toList();
+        for (RoomExpiry expiry : dueExpiries) {
+            primary.commitRecord(new LogRecord.CheckExpiry(expiry, appendsToFeed), expired -> {
+                if (expired) {
+                    deleteClosedRoom(expiry.roomId(), () -> {});
+                }
+            });
+        }
+        if (dueExpiries.size() == EXPIRIES_PER_ENTRY) {
+            primary.runAfterCommit(this::checkDueExpiries);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.fairbuzz.core.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.QuestionOutcome;
+import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.RankingEntry;
+import io.fairbuzz.core.timing.DelayFlags;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Applies voids and disqualifications. Each is stored with the outcome after it, which no later release recomputes. */
+public final class Judgements {
+    /** For each question. */
+    public static final int MAX_DISQUALIFICATION_COUNT = 1_000;
+
+    private static final int SCAN_ENTRY_COUNT = 128;
+
+    private final Archive archive;
+    private final Feed feed;
+    private final RoomLifecycle lifecycle;
+
+    Judgements(Archive archive, Feed feed, RoomLifecycle lifecycle) {
+        this.archive = archive;
+        this.feed = feed;
+        this.lifecycle = lifecycle;
+    }
+
+    /** Returns the disqualification of {@code playerId} among {@code judgements}, or the void if that is null. */
+    public static @Nullable StoredJudgement findJudgement(List<StoredJudgement> judgements, @Nullable String playerId) {
+        return judgements.stream()
+                .filter(judgement -> Objects.equals(judgement.playerId(), playerId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether the player had a seat at the opening of the question, or has a bound answer. */
+    public static boolean isParticipant(Archive archive, Room room, int question, String playerId) {
+        Question open = room.findOpenQuestion(question);
+        if (open != null) {
+            return open.findParticipant(playerId) != null;
+        }
+        RulingHeader header = archive.findRuling(room.getId(), question);
+        return header != null && archive.findResult(header, playerId) != null;
+    }
+
+    boolean addJudgement(Room room, LogRecord.Judge record) {
+        int question = record.question();
+        String playerId = record.playerId();
+        List<StoredJudgement> earlier = archive.listJudgements(room.getId(), question);
+        if (question < 1 || question > room.getLastQuestion() || findJudgement(earlier, playerId) != null) {
+            return false;
+        }
+        if (playerId != null
+                && (collectDisqualified(earlier).size() >= MAX_DISQUALIFICATION_COUNT
+                        || !isParticipant(archive, room, question, playerId))) {
+            return false;
+        }
+        StoredJudgement judgement = new StoredJudgement(earlier.size() + 1, playerId, record.reason(), null);
+        RulingHeader header = archive.findRuling(room.getId(), question);
+        if (header == null) {
+            archive.putJudgement(room.getId(), question, judgement);
+            lifecycle.updateHeader(room, room.header.withLastJudgedWhileOpen(question));
+        } else {
+            completeJudgement(header, earlier, judgement);
+        }
+        return true;
+    }
+
+    /** Completes the judgements that were made before the ruling {@code header}. */
+    void completeEarlyJudgements(RulingHeader header) {
+        List<StoredJudgement> completed = new ArrayList<>();
+        for (StoredJudgement judgement : archive.listJudgements(
+                header.summary().roomId(), header.summary().question())) {
+            completed.add(completeJudgement(header, completed, judgement));
+        }
+    }
+
+    private StoredJudgement completeJudgement(
+            RulingHeader header, List<StoredJudgement> earlier, StoredJudgement judgement) {
+        QuestionOutcome outcome = earlier.isEmpty()
+                ? archive.readRuledOutcome(header)
+                : requireNonNull(earlier.getLast().outcome());
+        RankingEntry winner = outcome.winner();
+        if (judgement.playerId() == null) {
+            outcome = QuestionOutcome.VOID;
+        } else if (winner != null && winner.playerId().equals(judgement.playerId())) {
+            outcome = findNextWinner(header, winner.rank(), collectDisqualified(earlier));
+        }
+        StoredJudgement completed =
+                new StoredJudgement(judgement.sequence(), judgement.playerId(), judgement.reason(), outcome);
+        String roomId = header.summary().roomId();
+        int question = header.summary().question();
+        archive.putJudgement(roomId, question, completed);
+        feed.appendItem(new FeedItem(FeedItem.Type.JUDGEMENT, roomId, question, completed.sequence()));
+        return completed;
+    }
+
+    private QuestionOutcome findNextWinner(RulingHeader header, int afterRank, Set<String> disqualified) {
+        PlayerResult winner = findQualifyingResult(header, afterRank, disqualified);
+        if (winner == null) {
+            return new QuestionOutcome(false, null, false);
+        }
+        PlayerResult runnerUp = findQualifyingResult(header, winner.rank(), disqualified);
+        long nextReactionMicros = runnerUp == null
+                ? header.summary().cutoffMicros()
+                : runnerUp.toRankingEntry().reactionMicros();
+        CloseEvidence.Reason closeReason = header.summary().closeReason();
+        boolean verified = closeReason != null
+                && closeReason != CloseEvidence.Reason.TIME_LIMIT
+                && DelayFlags.isVerified(requireNonNull(winner.judged()), nextReactionMicros);
+        return new QuestionOutcome(false, winner.toRankingEntry(), verified);
+    }
+
+    private @Nullable PlayerResult findQualifyingResult(RulingHeader header, int afterRank, Set<String> disqualified) {
+        for (int offset = afterRank;
+                offset < header.summary().rankedCount();
+                offset += SCAN_ENTRY_COUNT - offset % SCAN_ENTRY_COUNT) {
+            for (PlayerResult result :
+                    archive.readResults(header, offset, SCAN_ENTRY_COUNT - offset % SCAN_ENTRY_COUNT)) {
+                if (result.rank() > 0
+                        && !Boolean.FALSE.equals(result.correct())
+                        && !disqualified.contains(result.playerId())) {
+                    return result;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static Set<String> collectDisqualified(List<StoredJudgement> judgements) {
+        return judgements.stream()
+                .map(StoredJudgement::playerId)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+    }
+}

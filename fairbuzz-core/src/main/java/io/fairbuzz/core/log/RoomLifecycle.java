@@ -1,0 +1,106 @@
+package io.fairbuzz.core.log;
+
+import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.RoomExpiry;
+import io.fairbuzz.core.archive.RoomHeader;
+import io.fairbuzz.core.archive.RoomStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the records that create, close, expire and delete rooms. Retention counts logged ticks of the primary's monotonic
+ * clock, so a wrong wall clock cannot delete a room early.
+ */
+final class RoomLifecycle {
+    private final RoomStore rooms;
+    private final Feed feed;
+    private long tick;
+
+    RoomLifecycle(RoomStore rooms, Feed feed) {
+        this.rooms = rooms;
+        this.feed = feed;
+        this.tick = rooms.readRetentionTick();
+    }
+
+    boolean createRoom(LogRecord.CreateRoom create) {
+        String roomId = create.roomId();
+        if (rooms.findHeader(roomId) != null || rooms.isDeleted(roomId)) {
+            return false;
+        }
+        RoomHeader header = new RoomHeader(create.settings(), 0, create.metadata(), false, tick, 0);
+        rooms.putHeader(roomId, header);
+        if (create.metadata().retentionSeconds() > 0) {
+            rooms.putExpiry(new RoomExpiry(roomId, computeDueTick(header)));
+        }
+        return true;
+    }
+
+    boolean claimRoomId(LogRecord.ClaimRoomId record) {
+        if (rooms.findClaim(record.keyHash()) != null) {
+            return false;
+        }
+        rooms.putClaim(record.keyHash(), record.claim());
+        return true;
+    }
+
+    void updateHeader(Room room, RoomHeader header) {
+        room.header = header;
+        rooms.putHeader(room.getId(), header);
+    }
+
+    /** Restarts the retention period, which runs only while the room is idle. */
+    void recordActivity(Room room) {
+        if (room.getMetadata().retentionSeconds() > 0 && room.header.activeTick() != tick) {
+            updateHeader(room, room.header.withActiveTick(tick));
+        }
+    }
+
+    boolean closeRoom(Room room, boolean appendsToFeed) {
+        if (room.isClosed() || room.openQuestion != null) {
+            return false;
+        }
+        updateHeader(room, room.header.withClosed());
+        if (appendsToFeed) {
+            feed.appendItem(new FeedItem(FeedItem.Type.ROOM_CLOSED, room.getId(), 0, 0));
+        }
+        return true;
+    }
+
+    void deleteRoom(String roomId, boolean appendsToFeed) {
+        rooms.deleteRoom(roomId);
+        if (appendsToFeed) {
+            feed.appendItem(new FeedItem(FeedItem.Type.ROOM_DELETED, roomId, 0, 0));
+        }
+    }
+
+    /** Reads the stored tick, which the import of a backup may have changed. */
+    void advanceClock() {
+        tick = rooms.readRetentionTick() + 1;
+        rooms.putRetentionTick(tick);
+    }
+
+    /** {@code room} is null if it is deleted, or if a restore has yet to import it. */
+    boolean checkExpiry(@Nullable Room room, LogRecord.CheckExpiry check) {
+        String roomId = check.expiry().roomId();
+        rooms.deleteExpiry(check.expiry());
+        if (rooms.isDeleted(roomId)) {
+            return false;
+        }
+        long dueTick = room == null
+                ? tick + 1
+                : computeDueTick(room.isIdle() ? room.header : room.header.withActiveTick(tick));
+        // An expired room is checked again too, in case its primary fails before it logs the deletion.
+        rooms.putExpiry(new RoomExpiry(roomId, Math.max(dueTick, tick + 1)));
+        if (room == null || dueTick > tick) {
+            return false;
+        }
+        closeRoom(room, check.appendsToFeed());
+        return true;
+    }
+
+    /** The activity may have been at the end of its tick, so that tick does not count. */
+    private static long computeDueTick(RoomHeader header) {
+        return header.activeTick()
+                + 1
+                + Math.ceilDiv(header.metadata().retentionSeconds(), LogRecord.AdvanceRetentionClock.TICK_SECONDS);
+    }
+}

@@ -1,0 +1,50 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.host.PrimaryControl;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.model.DisconnectReason;
+import java.util.function.Consumer;
+
+/** Carries out the effects of room administration on a primary's rounds and connections. */
+record RoomControl(RoomTable rooms, CommitPipeline pipeline) implements PrimaryControl {
+    @Override
+    public void commitRecord(LogRecord record, Consumer<Boolean> completion) {
+        pipeline.proposeRecord(record, completion::accept);
+        pipeline.expediteCommit();
+    }
+
+    @Override
+    public void runAfterCommit(Runnable action) {
+        pipeline.runAfterCommit(action);
+        pipeline.expediteCommit();
+    }
+
+    @Override
+    public void voidOpenQuestion(String roomId, int question) {
+        withActiveRoom(roomId, room -> room.voidQuestion(question));
+    }
+
+    @Override
+    public void removePlayer(String roomId, String playerId, boolean banned) {
+        withActiveRoom(
+                roomId,
+                room -> room.removePlayer(playerId, banned ? DisconnectReason.BANNED : DisconnectReason.REMOVED));
+    }
+
+    @Override
+    public void removeAllPlayers(String roomId) {
+        withActiveRoom(roomId, room -> room.removeMembers(DisconnectReason.ROOM_CLOSED));
+    }
+
+    @Override
+    public void announceOutcome(String roomId, int question) {
+        withActiveRoom(roomId, room -> room.announceOutcome(question));
+    }
+
+    private void withActiveRoom(String roomId, Consumer<PrimaryRoom> action) {
+        PrimaryRoom room = rooms.findRoom(roomId);
+        if (room != null) {
+            action.accept(room);
+        }
+    }
+}

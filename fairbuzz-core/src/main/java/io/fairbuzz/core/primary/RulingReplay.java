@@ -1,0 +1,128 @@
+package io.fairbuzz.core.primary;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.QuestionOutcome;
+import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.OutcomeNotice;
+import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.QuestionRecap;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RankingEntry;
+import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.model.SharedRuling;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a room's rulings and judgements back from the archive, for a joining connection or after a judgement. */
+final class RulingReplay {
+    /** What all connections receive of one question. {@code notice} is null without judgements. */
+    private record SharedParts(
+            RulingHeader header,
+            SharedRuling ruling,
+            @Nullable QuestionSettings body,
+            @Nullable OutcomeNotice notice) {}
+
+    private final String roomId;
+    private final ShardState state;
+    private final Archive archive;
+    private @Nullable SharedParts cachedParts;
+
+    RulingReplay(String roomId, ShardState state) {
+        this.roomId = roomId;
+        this.state = state;
+        this.archive = state.getArchive();
+    }
+
+    /** Appends the player's last ruling to the welcome, unless the connection has it, and then that question's current outcome. */
+    void appendLastRuling(Player player, Attachment attachment) {
+        Room room = requireNonNull(state.findRoom(roomId));
+        int question = player.spectator ? room.getLastRuled() : state.findLastRuledQuestion(room, player.id);
+        if (question == 0) {
+            return;
+        }
+        SharedParts parts =
+                cachedParts != null && cachedParts.header().summary().question() == question
+                        ? cachedParts
+                        : loadParts(question);
+        if (question > attachment.knownRuling) {
+            PlayerResult result = player.spectator ? null : archive.findResult(parts.header(), player.id);
+            if (result == null && !player.spectator) {
+                return;
+            }
+            PlayerOutcome outcome = result == null ? PlayerOutcome.NO_ANSWER : result.toOutcome();
+            if (attachment.startsSession && parts.body() != null) {
+                JudgedAnswer late = player.spectator ? null : archive.findLateAnswer(roomId, question, player.id);
+                String choice = late == null ? outcome.choice() : late.answer().choice();
+                attachment.stream.appendMessage(new PrimaryMessage.Recap(
+                        attachment.handle,
+                        new QuestionRecap(
+                                question,
+                                parts.body().promptJson(),
+                                parts.body().answerWindowMicros(),
+                                choice,
+                                late != null)));
+            }
+            attachment.stream.appendMessage(new PrimaryMessage.Ruling(
+                    parts.ruling(), List.of(new PrimaryMessage.RulingRecipient(attachment.handle, outcome))));
+        }
+        if (parts.notice() != null) {
+            attachment.stream.appendMessage(new PrimaryMessage.Outcome(attachment.handle, parts.notice()));
+        }
+    }
+
+    boolean wasJudgedWhileOpen(int question) {
+        return requireNonNull(state.findRoom(roomId)).wasJudgedWhileOpen(question);
+    }
+
+    /** Requires that {@code question} is ruled and has a judgement. */
+    PrimaryMessage createOutcomeMessage(int question) {
+        return new PrimaryMessage.Outcome(
+                PrimaryMessage.Outcome.ALL_CONNECTIONS,
+                requireNonNull(loadParts(question).notice()));
+    }
+
+    private SharedParts loadParts(int question) {
+        RulingHeader header = requireNonNull(archive.findRuling(roomId, question));
+        SharedRuling ruling = new SharedRuling(
+                header.summary(),
+                archive.readRanking(header, 0, RulingSummary.TOP_COUNT),
+                archive.readRuledOutcome(header).winner());
+        List<StoredJudgement> judgements = archive.listJudgements(roomId, question);
+        cachedParts = new SharedParts(
+                header,
+                ruling,
+                archive.findQuestionBody(header),
+                judgements.isEmpty() ? null : createNotice(ruling, judgements));
+        return cachedParts;
+    }
+
+    private OutcomeNotice createNotice(SharedRuling ruling, List<StoredJudgement> judgements) {
+        List<String> topIds = ruling.top().stream().map(RankingEntry::playerId).toList();
+        Predicate<String> isShown = playerId ->
+                topIds.contains(playerId) || playerId.equals(ruling.summary().winner());
+        List<String> disqualified = judgements.stream()
+                .map(StoredJudgement::playerId)
+                .filter(Objects::nonNull)
+                .sorted()
+                .toList();
+        QuestionOutcome outcome = requireNonNull(judgements.getLast().outcome());
+        return new OutcomeNotice(
+                roomId,
+                ruling.summary().question(),
+                judgements.size(),
+                outcome.voided(),
+                outcome.winner(),
+                disqualified.stream().filter(isShown).toList(),
+                disqualified.stream().filter(isShown.negate()).toList());
+    }
+}

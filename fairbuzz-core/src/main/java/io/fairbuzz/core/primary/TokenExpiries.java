@@ -1,0 +1,52 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.link.GatewayMessage;
+import io.fairbuzz.core.log.Participant;
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.round.Round;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Ends a room's connections whose tokens have expired, but never during a question. */
+final class TokenExpiries {
+    private final Roster roster;
+    private final Map<Attachment, Player> expiredConnections = new LinkedHashMap<>();
+
+    TokenExpiries(Roster roster) {
+        this.roster = roster;
+    }
+
+    /** Returns whether the token of {@code join} is valid, or may have been so when the {@code open} round began. */
+    static boolean admitsJoin(GatewayMessage.Join join, @Nullable Round open, long now) {
+        if (join.tokenLifetimeMicros() > 0 || join.welcomed()) {
+            return true;
+        }
+        if (open == null || join.identity().spectator()) {
+            return false;
+        }
+        Participant participant =
+                open.getCommitted().findParticipant(join.identity().playerId());
+        long ageMicros = open.getAge().getMaxMicros(now);
+        return participant != null
+                && participant.seated()
+                && (ageMicros == Durations.UNKNOWN || ageMicros >= -join.tokenLifetimeMicros());
+    }
+
+    /** Requires that the connection is welcomed. */
+    void addConnection(Player player, Attachment attachment) {
+        expiredConnections.put(attachment, player);
+    }
+
+    /** Keeps the seats, because the clients may have new tokens. Requires that the last ruling has been sent. */
+    void closeConnections(long now) {
+        expiredConnections.forEach((attachment, player) -> {
+            if (!attachment.detached) {
+                attachment.sendDisconnect(DisconnectReason.TOKEN_RENEWAL_REQUIRED);
+                roster.detachConnection(player, attachment, false, now);
+            }
+        });
+        expiredConnections.clear();
+    }
+}

@@ -1,0 +1,283 @@
+package io.fairbuzz.core.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.MemoryStore;
+import io.fairbuzz.core.archive.QuestionOutcome;
+import io.fairbuzz.core.archive.RoomMetadata;
+import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.archive.StoredValue;
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.log.Judgements;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.log.Ranking;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.Answer;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.ProbeEvidence;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RoomSettings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+
+/** Room administration on a primary that commits each record when the test runs its queue. */
+class RoomCommandsTest implements PrimaryControl {
+    private static final String ROOM = "r0-0123456789abcdef";
+    private static final RoomSettings SETTINGS = new RoomSettings(1, 2);
+    private static final long SECOND = 1_000_000;
+
+    private final MemoryStore store = new MemoryStore();
+    private final Queue<Runnable> commits = new ArrayDeque<>();
+    private ShardState state = new ShardState(new Archive(store));
+    private RoomCommands commands = new RoomCommands(state, this, false, 0);
+    private long now;
+    private int recordCount;
+
+    @Test
+    void theNextCorrectPlayerWinsAcrossResultPages() {
+        openQuestion(400, index -> index % 150 == 0);
+        ruleQuestion();
+        assertThat(disqualifyPlayer("p150").outcome().getWinnerId()).isEqualTo("p0");
+        assertThat(disqualifyPlayer("p0").outcome().winner().rank()).isEqualTo(301);
+        assertThat(disqualifyPlayer("p300").outcome()).isEqualTo(new QuestionOutcome(false, null, false));
+        assertThat(disqualifyPlayer("p0").sequence()).isEqualTo(2);
+        assertFailure(new HostRequest.Judge(ROOM, 1, "stranger", "reason"), HostReply.Reason.PLAYER_NOT_FOUND);
+        assertFailure(new HostRequest.Judge(ROOM, 2, null, "reason"), HostReply.Reason.QUESTION_NOT_FOUND);
+        assertThat(readFeed(0, false).events()).hasSize(4);
+    }
+
+    @Test
+    void aNewWinnerIsVerifiedAgainstTheNextQualifyingReaction() {
+        openQuestion(400, index -> index < 3 || index == 399);
+        ruleQuestion();
+        assertThat(disqualifyPlayer("p0").outcome().winnerVerified()).isFalse();
+        assertThat(disqualifyPlayer("p1").outcome().winnerVerified()).isTrue();
+    }
+
+    @Test
+    void anEarlyDisqualificationSurvivesASnapshotAndFollowsTheRulingInTheFeed() {
+        openQuestion(2, _ -> true);
+        assertThat(disqualifyPlayer("p0").outcome()).isNull();
+        assertThat(readFeed(0, false).isWaitingForRuling()).isTrue();
+        restartReplica();
+        ruleQuestion();
+        assertThat(readFeed(0, false).events())
+                .map(event -> event.outcome().getWinnerId())
+                .containsExactly("p0", "p1");
+        assertThat(readFeed(1, true)).isEqualTo(new HostReply.FeedPage(List.of(), 2, true));
+    }
+
+    @Test
+    void aQuestionAtItsDisqualificationLimitCanStillBeVoided() {
+        openQuestion(Judgements.MAX_DISQUALIFICATION_COUNT + 1, _ -> true);
+        ruleQuestion();
+        for (int index = 0; index < Judgements.MAX_DISQUALIFICATION_COUNT; index++) {
+            assertThat(disqualifyPlayer("p" + index).outcome().getWinnerId()).isEqualTo("p" + (index + 1));
+        }
+        assertFailure(new HostRequest.Judge(ROOM, 1, "p1000", "reason"), HostReply.Reason.TOO_MANY_JUDGEMENTS);
+        assertThat(disqualifyPlayer(null).outcome()).isEqualTo(QuestionOutcome.VOID);
+    }
+
+    @Test
+    void pagesHoldEachAnswerAndPlayerOnce() {
+        openQuestion(300, _ -> true);
+        ruleQuestion();
+        List<ListedAnswer> answers = new ArrayList<>();
+        List<ListedPlayer> players = new ArrayList<>();
+        for (int page = 0; page < 3; page++) {
+            var answerList =
+                    (HostReply.AnswerList) sendRequest(new HostRequest.ListAnswers(ROOM, 1, answers.size(), 100));
+            var playerList = (HostReply.PlayerList) sendRequest(new HostRequest.ListPlayers(
+                    ROOM, page == 0 ? "" : players.getLast().playerId(), 100));
+            assertThat(answerList.hasMore()).isEqualTo(playerList.hasMore()).isEqualTo(page < 2);
+            answers.addAll(answerList.answers());
+            players.addAll(playerList.players());
+        }
+        assertThat(answers)
+                .map(answer -> answer.result().rank())
+                .isSorted()
+                .doesNotHaveDuplicates()
+                .hasSize(300);
+        assertThat(players)
+                .map(ListedPlayer::playerId)
+                .isSorted()
+                .doesNotHaveDuplicates()
+                .hasSize(300);
+    }
+
+    @Test
+    void retentionCountsFromTheLastActivityAndLogsNothingByDefault() {
+        sendRequest(new HostRequest.CreateRoom("kept", SETTINGS));
+        advanceSeconds(100);
+        assertThat(recordCount).isOne();
+
+        for (int index = 0; index < 200; index++) {
+            sendRequest(new HostRequest.CreateRoom(
+                    index == 0 ? ROOM : "unused" + index, SETTINGS, new RoomMetadata(null, 60)));
+        }
+        state.applyRecord(new LogRecord.SeatPlayer(ROOM, "p", 1));
+        advanceSeconds(79);
+        assertThat(listRoomIds()).containsExactly("kept", ROOM);
+        state.applyRecord(new LogRecord.UnseatPlayer(ROOM, "p"));
+        advanceSeconds(60);
+        assertThat(listRoomIds()).containsExactly("kept", ROOM);
+        restartReplica();
+        advanceSeconds(10);
+        assertThat(listRoomIds()).containsExactly("kept");
+        assertFailure(new HostRequest.CreateRoom(ROOM, SETTINGS), HostReply.Reason.ROOM_DELETED);
+    }
+
+    @Test
+    void aBackupCarriesBodiesJudgementsAndBansAndARestoredRoomCanBeDeleted() {
+        openQuestion(3, _ -> true);
+        ruleQuestion();
+        disqualifyPlayer("p0");
+        sendRequest(new HostRequest.SetBan(ROOM, "p2", "reason"));
+        List<HostRequest> reads = List.of(
+                new HostRequest.ListQuestions(ROOM, 0, 9),
+                new HostRequest.ListPlayers(ROOM, "p1", 9),
+                new HostRequest.GetFeed(0, 9, 0, false));
+        List<HostReply> expectedReplies = reads.stream().map(this::sendRequest).toList();
+        restorePages(List.of(state.getArchive().exportValues(new byte[0])));
+        assertThat(reads).map(this::sendRequest).isEqualTo(expectedReplies);
+
+        sendRequest(new HostRequest.DeleteRoom(ROOM));
+        assertFailure(new HostRequest.GetRuling(ROOM, 1, 0, 9, 0), HostReply.Reason.ROOM_DELETED);
+        assertThat(readFeed(0, false).cursor())
+                .as("positions after the backup stay unused")
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aRoomThatIsDeletedDuringABackupIsRestoredAsDeleted() {
+        openQuestion(3, _ -> true);
+        ruleQuestion();
+        List<StoredValue> firstPage =
+                state.getArchive().exportValues(new byte[0]).subList(0, 3);
+        sendRequest(new HostRequest.DeleteRoom(ROOM));
+        List<StoredValue> lastPage =
+                state.getArchive().exportValues(firstPage.getLast().key());
+        assertThat(lastPage).as("the tombstone").hasSize(1);
+
+        restorePages(List.of(firstPage, lastPage));
+        assertThat(listRoomIds()).isEmpty();
+        assertFailure(new HostRequest.GetAnswer(ROOM, 1, "p0"), HostReply.Reason.ROOM_DELETED);
+        assertThat(readFeed(0, true)).isEqualTo(new HostReply.FeedPage(List.of(), 1, true));
+    }
+
+    @Override
+    public void commitRecord(LogRecord record, Consumer<Boolean> completion) {
+        recordCount++;
+        commits.add(() -> completion.accept(state.applyRecord(LogRecord.read(new BinaryReader(record.encode())))));
+    }
+
+    @Override
+    public void runAfterCommit(Runnable action) {
+        commits.add(action);
+    }
+
+    @Override
+    public void voidOpenQuestion(String roomId, int question) {}
+
+    @Override
+    public void removePlayer(String roomId, String playerId, boolean banned) {}
+
+    @Override
+    public void removeAllPlayers(String roomId) {}
+
+    @Override
+    public void announceOutcome(String roomId, int question) {}
+
+    /** Player {@code index} reacts in {@code index} ms, with a round trip 200 ms longer. */
+    private void openQuestion(int playerCount, IntPredicate isCorrect) {
+        sendRequest(new HostRequest.CreateRoom(ROOM, SETTINGS));
+        for (int index = 0; index < playerCount; index++) {
+            state.applyRecord(new LogRecord.SeatPlayer(ROOM, "p" + index, index));
+        }
+        state.applyRecord(new LogRecord.OpenQuestion(
+                ROOM, 1, new QuestionSettings("1", 10 * SECOND, 0, List.of("true"), null, List.of(), "00")));
+        for (int index = 0; index < playerCount; index++) {
+            var answer = new Answer(index * 1_000L, Boolean.toString(isCorrect.test(index)));
+            var evidence = new AnswerEvidence(
+                    answer.reactionMicros() + 200_000, 1, 1, 1, 1, 0, 0, false, false, false, ProbeEvidence.NONE);
+            state.applyRecord(new LogRecord.BindAnswer(ROOM, 1, "p" + index, new JudgedAnswer(answer, null, evidence)));
+        }
+    }
+
+    private void ruleQuestion() {
+        Question question = state.findOpenQuestion(ROOM, 1);
+        var close = new CloseEvidence(CloseEvidence.Reason.ALL_RESPONDED, 1, 1, 0, false);
+        String digest = Ranking.compute(ROOM, question, close.reason(), Ranking.FORMAT)
+                .getShared()
+                .summary()
+                .digest();
+        state.applyRecord(new LogRecord.Ruling(
+                ROOM, 1, question.getAnswerCount(), question.getCutoffMicros(), digest, close, Ranking.FORMAT));
+    }
+
+    private StoredJudgement disqualifyPlayer(String playerId) {
+        return ((HostReply.Judged) sendRequest(new HostRequest.Judge(ROOM, 1, playerId, "reason"))).judgement();
+    }
+
+    private HostReply.FeedPage readFeed(long after, boolean rulingsOnly) {
+        return (HostReply.FeedPage) sendRequest(new HostRequest.GetFeed(after, 100, 0, rulingsOnly));
+    }
+
+    private List<String> listRoomIds() {
+        return ((HostReply.RoomList) sendRequest(new HostRequest.ListRooms("", 1_000)))
+                .rooms().stream().map(ListedRoom::roomId).toList();
+    }
+
+    private void assertFailure(HostRequest request, HostReply.Reason expectedReason) {
+        assertThat(sendRequest(request)).isEqualTo(new HostReply.Failure(expectedReason));
+    }
+
+    /** Passes the request and its reply through their codecs. */
+    private HostReply sendRequest(HostRequest request) {
+        HostRequest decoded = HostRequest.read(new BinaryReader(request.encode()));
+        List<HostReply> replies = new ArrayList<>();
+        if (HostQueries.needsPrimary(decoded)) {
+            commands.submitRequest(decoded, replies::add);
+            runCommits();
+        } else {
+            replies.add(new HostQueries(state, false).answerQuery(decoded, "n1"));
+        }
+        assertThat(replies).hasSize(1);
+        return HostReply.read(new BinaryReader(replies.getFirst().encode()));
+    }
+
+    private void advanceSeconds(int seconds) {
+        for (int count = 0; count < seconds; count++) {
+            now += SECOND;
+            commands.runTimers(now);
+            runCommits();
+        }
+    }
+
+    private void runCommits() {
+        while (!commits.isEmpty()) {
+            commits.remove().run();
+        }
+    }
+
+    private void restartReplica() {
+        state.saveLiveState();
+        state = new ShardState(new Archive(store));
+        commands = new RoomCommands(state, this, false, now);
+    }
+
+    private void restorePages(List<List<StoredValue>> pages) {
+        state = new ShardState(new Archive(new MemoryStore()));
+        commands = new RoomCommands(state, this, true, now);
+        pages.reversed().forEach(page -> sendRequest(new HostRequest.ImportValues(page)));
+    }
+}

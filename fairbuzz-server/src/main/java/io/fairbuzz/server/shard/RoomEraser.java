@@ -1,0 +1,153 @@
+package io.fairbuzz.server.shard;
+
+import io.fairbuzz.core.archive.KeyRange;
+import io.fairbuzz.core.archive.RoomStore;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.server.cluster.ClusterView;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes the bytes of deleted rooms from this node's stores, snapshots and logs. Each replica does so by itself, on one background thread. An
+ * interrupted pass is repeated, because a room stays pending until the end of the pass.
+ */
+public final class RoomEraser implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RoomEraser.class);
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofMinutes(1);
+    private static final long STEP_TIMEOUT_MINUTES = 5;
+    private static final int MAX_ROOMS_PER_PASS = 50_000;
+
+    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("room-eraser").daemon().factory());
+    private final ShardHost host;
+    private final ClusterView cluster;
+    private final ShardClient client;
+    private final Duration interval;
+
+    /** By shard, the {@link System#nanoTime} before which no further pass starts. */
+    private final Map<Integer, Long> nextPassTimes = new HashMap<>();
+
+    private volatile int pendingReplicaCount;
+
+    /** A pass rewrites files, so each replica starts at most one in each {@code interval}. */
+    public RoomEraser(
+            ShardHost host, ClusterView cluster, ShardClient client, Duration interval, MeterRegistry registry) {
+        this.host = host;
+        this.cluster = cluster;
+        this.client = client;
+        this.interval = interval;
+        Gauge.builder("fairbuzz.erasure.pending.replicas", () -> pendingReplicaCount)
+                .description("Replicas on this node whose files still hold data of a deleted room")
+                .register(registry);
+        long pollMillis = Math.min(interval.toMillis(), MAX_POLL_INTERVAL.toMillis());
+        executor.scheduleWithFixedDelay(this::pollReplicas, pollMillis, pollMillis, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+    }
+
+    private void pollReplicas() {
+        int count = 0;
+        for (int shard : cluster.getShardIds()) {
+            try {
+                HostedReplica hosted = host.findReplica(shard);
+                if (hosted != null && !eraseIfDue(shard, hosted)) {
+                    count++;
+                }
+            } catch (InterruptedException exception) {
+                Thread.currentThread().interrupt();
+                return;
+            } catch (ExecutionException | TimeoutException | RuntimeException exception) {
+                count++;
+                LOGGER.warn(
+                        "The erasure of deleted rooms in shard {} will be retried: {}", shard, exception.toString());
+            }
+        }
+        pendingReplicaCount = count;
+    }
+
+    /** Returns false if rooms remain that were deleted before this call. */
+    private boolean eraseIfDue(int shard, HostedReplica hosted)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        if (hosted.archive.getRooms().listPendingErasures(1).isEmpty()) {
+            return true;
+        }
+        long startedAt = System.nanoTime();
+        if (startedAt - nextPassTimes.getOrDefault(shard, startedAt) < 0
+                || hosted.getLog().isRecovering()) {
+            return false;
+        }
+        int roomCount;
+        do {
+            roomCount = runPass(shard, hosted);
+            LOGGER.info("Erased {} deleted rooms from shard {}", roomCount, shard);
+        } while (roomCount == MAX_ROOMS_PER_PASS);
+        nextPassTimes.put(shard, startedAt + interval.toNanos());
+        return true;
+    }
+
+    /** Returns the number of erased rooms. */
+    private int runPass(int shard, HostedReplica hosted)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        RoomStore rooms = hosted.archive.getRooms();
+        ShardReplica replica = awaitResult(CompletableFuture.supplyAsync(hosted::getReplica, hosted.thread));
+        List<String> roomIds = rooms.listPendingErasures(MAX_ROOMS_PER_PASS);
+        // The log is truncated in whole segments, and only up to the snapshot before the latest.
+        hosted.getLog().startNewSegment();
+        // This also replaces the stored live state, which may hold the rooms' seats and questions.
+        takeSnapshot(shard, hosted);
+
+        List<KeyRange> ranges = new ArrayList<>(RoomStore.listDataRanges(roomIds));
+        ranges.forEach(hosted.store::deleteRange);
+        ranges.add(RoomStore.getSharedDataRange());
+        if (!hosted.store.compactRanges(ranges)) {
+            throw new IllegalStateException("the store was closed or replaced during its compaction");
+        }
+        takeSnapshot(shard, hosted);
+
+        for (String roomId : roomIds) {
+            awaitResult(CompletableFuture.runAsync(
+                    () -> {
+                        if (!replica.equals(hosted.getReplica())) {
+                            throw new IllegalStateException("the replica has installed another node's snapshot");
+                        }
+                        rooms.markErased(roomId);
+                    },
+                    hosted.thread));
+        }
+        return roomIds.size();
+    }
+
+    /** Raft takes no snapshot unless an entry was applied since the last one. */
+    private void takeSnapshot(int shard, HostedReplica hosted)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        if (awaitResult(client.sendRequest(shard, new HostRequest.AppendEmptyEntry()))
+                instanceof HostReply.Failure failure) {
+            throw new IllegalStateException("the primary appended no entry: " + failure.reason());
+        }
+        awaitResult(hosted.getLog().confirmRead());
+        awaitResult(hosted.getLog().takeSnapshot());
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> future)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        return future.get(STEP_TIMEOUT_MINUTES, TimeUnit.MINUTES);
+    }
+}
