@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>io.fairbuzz</groupId>
-      <artifactId>fairbuzz-client</artifactId>
+      <artifactId>fairbuzz-loadtest</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

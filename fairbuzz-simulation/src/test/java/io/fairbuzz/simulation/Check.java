@@ -3,25 +3,20 @@ package io.fairbuzz.simulation;
 import java.util.Objects;
 import java.util.function.Supplier;
 
-/** The invariants. A name starts with the promise of docs/guarantees.md that it belongs to. */
+/**
+ * The invariants. {@link #HISTORY} is the checker that the load generator uses too. The others need what only a simulation can see, such as the commit index or every read of every replica.
+ */
 enum Check {
+    HISTORY,
     P1_RULING_IS_COMMITTED_BEFORE_SHOWN,
     P1_RULING_NEVER_CHANGES,
     P1_NO_STALE_NEGATIVE,
     P1_FEED_IS_STABLE,
     P1_REPLICAS_ARE_IDENTICAL,
-    P2_RANKING_IS_ORDERED,
-    P2_CUTOFF_AND_WINNER_FOLLOW_FROM_RANKING,
-    P3_VERDICT_MATCHES_RULING,
-    P3_REFUSAL_HAS_TRUE_REASON,
-    P3_INVALID_ANSWER_IS_REFUSED,
+    P3_LATE_ONLY_AFTER_RULING,
     P3_EVERY_ANSWER_GETS_A_REPLY,
-    P4_ANSWER_COUNTS_ONCE,
-    P4_COPIES_GET_ONE_VERDICT,
-    P5_FAILURE_COSTS_NO_ANSWER,
+    P3_ROUND_TRIP_IS_BOUNDED,
     P5_SEAT_IS_DURABLE,
-    P6_SLOW_LINK_COSTS_NO_ANSWER,
-    P7_PAUSE_COSTS_NO_ANSWER,
     P7_PAUSE_RAISES_NO_ESTIMATE,
     LIVENESS,
     NO_EXCEPTION;

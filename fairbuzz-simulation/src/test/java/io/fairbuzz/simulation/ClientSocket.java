@@ -2,25 +2,26 @@ package io.fairbuzz.simulation;
 
 import io.fairbuzz.client.player.Connection;
 import io.fairbuzz.protocol.player.ClientMessage;
-import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
-/** The client's end of a player's connection, and the network between the two ends. It records every frame. */
+/** The client's end of a player's connection, and the link and the proxy between the two ends. */
 final class ClientSocket implements Connection {
     static final long MAX_RETRANSMIT_MICROS = 200_000;
 
-    final PlayerHistory player;
+    final PlayerRecorder player;
     final Node node;
     final long openedAt;
     long welcomedAt = Simulator.NEVER;
     long closedAt = Simulator.NEVER;
+    boolean joinSent;
 
-    /** When the server closed its end in favor of a newer session. */
-    long replacedAt = Simulator.NEVER;
+    /** Until when the proxy holds this connection's traffic. */
+    long stalledUntil;
 
-    /** Whether the server answered the join with close code 4002. */
-    boolean joinRedirected;
+    /** The link delay of the handshakes, the join and the welcome. */
+    long setupDelayMicros;
 
     /** Answer frames sent, less receipts and refusals received. */
     int missingReplyCount;
@@ -30,24 +31,26 @@ final class ClientSocket implements Connection {
     private final FifoChannel upstream;
     private final FifoChannel downstream;
     private GatewaySocket server;
+    private boolean wasReset;
 
-    /** Starts the TCP and WebSocket handshakes, which take one round trip each. */
-    ClientSocket(PlayerHistory player, Node node, Listener listener) {
+    /** Starts the TCP, TLS and WebSocket handshakes, which take one round trip each. */
+    ClientSocket(PlayerRecorder player, Node node, Listener listener) {
         this.player = player;
         this.node = node;
         this.listener = listener;
         simulator = node.cluster.simulator;
         openedAt = simulator.getTime();
-        LongSupplier blockedUntil = () -> Math.max(player.link.stalledUntil, node.clientsBlockedUntil);
+        LongSupplier blockedUntil =
+                () -> Math.max(stalledUntil, Math.max(player.link.stalledUntil, node.clientsBlockedUntil));
         downstream = new FifoChannel(simulator, player.link::drawOneWayMicros, blockedUntil, MAX_RETRANSMIT_MICROS);
         upstream = new FifoChannel(
                 simulator,
                 player.link::drawOneWayMicros,
                 () -> Math.max(blockedUntil.getAsLong(), node.poweredOffUntil),
                 MAX_RETRANSMIT_MICROS);
-        player.sockets.add(this);
+        player.recordConnect(this);
         simulator.traceEvent(() -> this + " connects");
-        upstream.enqueueDelivery(this::acceptConnection);
+        transmitFrame(upstream, _ -> acceptConnection());
     }
 
     boolean isOpen() {
@@ -58,25 +61,28 @@ final class ClientSocket implements Connection {
         return isOpen() && welcomedAt != Simulator.NEVER;
     }
 
-    boolean isResponsive() {
-        return isJoined() && !player.hadOutage(simulator.getTime(), simulator.getTime());
-    }
-
     /** Stops sending and receiving without telling the server. */
     void abandon() {
         closedAt = Math.min(closedAt, simulator.getTime());
     }
 
+    /** A proxy next to the server resets both ends. Frames on the uplink are lost. */
+    void reset() {
+        if (server != null && !wasReset) {
+            wasReset = true;
+            stalledUntil = 0;
+            server.receiveClose(ABNORMAL_CLOSURE);
+            deliverClose(ABNORMAL_CLOSURE);
+        }
+    }
+
     @Override
     public void sendMessage(ClientMessage message) {
-        if (isOpen() && !player.isSuppressed(message)) {
-            simulator.traceEvent(() -> this + " sends " + message);
-            missingReplyCount += message instanceof ClientMessage.Answer ? 1 : 0;
-            player.recordSent(message);
-            transmitFrame(upstream, () -> {
-                player.recordArrival(message);
-                server.receiveMessage(message);
-            });
+        long holdMicros = player.cheat.getHoldMicros(message, player);
+        if (holdMicros == 0) {
+            transmitMessage(message);
+        } else if (holdMicros != Simulator.NEVER) {
+            simulator.scheduleAfter(holdMicros, () -> transmitMessage(message));
         }
     }
 
@@ -85,39 +91,47 @@ final class ClientSocket implements Connection {
         if (isOpen()) {
             simulator.traceEvent(() -> this + " closes with " + closeCode);
             abandon();
-            upstream.enqueueDelivery(() -> {
-                if (server != null) {
-                    server.receiveClose(closeCode);
-                }
-            });
+            sendToServer(_ -> server.receiveClose(closeCode));
         }
     }
 
     void deliverOpen() {
-        deliverIfOpen(listener::onOpen);
+        deliverIfOpen(_ -> listener.onOpen());
+    }
+
+    /** Sends an RFC 6455 ping, and runs {@code onPong} when its reply reaches the server. */
+    void deliverControlPing(Runnable onPong) {
+        Runnable sendPong = () -> {
+            if (isOpen()) {
+                sendToServer(_ -> onPong.run());
+            }
+        };
+        deliverIfOpen(_ -> {
+            if (player.cheat == Cheat.NATIVE_CLIENT) {
+                simulator.scheduleAfter(Cheat.HOLD_MICROS, sendPong);
+            } else {
+                sendPong.run();
+            }
+        });
     }
 
     void deliverMessage(ServerMessage message) {
         long writtenAt = simulator.getTime();
-        deliverIfOpen(() -> {
+        deliverIfOpen(delayMicros -> {
             simulator.traceEvent(() -> this + " receives " + message);
             if (message instanceof ServerMessage.Welcome) {
                 welcomedAt = simulator.getTime();
             } else if (message instanceof ServerMessage.Receipt || message instanceof ServerMessage.Refusal) {
                 missingReplyCount = Math.max(0, missingReplyCount - 1);
             }
-            player.recordReceived(this, message, writtenAt);
+            player.recordReceived(this, message, writtenAt, delayMicros);
             listener.onMessage(message);
         });
     }
 
     void deliverClose(int closeCode) {
-        if (closeCode == CloseCodes.REPLACED) {
-            replacedAt = simulator.getTime();
-        }
-        deliverIfOpen(() -> {
+        deliverIfOpen(_ -> {
             simulator.traceEvent(() -> this + " is closed with " + closeCode);
-            joinRedirected = closeCode == CloseCodes.TRY_NEXT_ENDPOINT && !isJoined();
             abandon();
             listener.onClose(closeCode);
         });
@@ -128,28 +142,56 @@ final class ClientSocket implements Connection {
         return player.id + "#" + player.sockets.indexOf(this) + "@" + node;
     }
 
+    private void transmitMessage(ClientMessage message) {
+        if (isOpen()) {
+            simulator.traceEvent(() -> this + " sends " + message);
+            joinSent = true;
+            missingReplyCount += message instanceof ClientMessage.Answer ? 1 : 0;
+            player.recordSent(message);
+            sendToServer(delayMicros -> {
+                player.recordArrival(message, delayMicros);
+                server.receiveMessage(message);
+            });
+        }
+    }
+
     private void acceptConnection() {
         if (node.isRunning()) {
             server = new GatewaySocket(simulator.drawElement(node.process.loops), this);
-            deliverIfOpen(() -> upstream.enqueueDelivery(server::receiveUpgrade));
+            runAfterRoundTrip(() -> runAfterRoundTrip(server::receiveUpgrade));
         } else {
             deliverClose(ABNORMAL_CLOSURE);
         }
     }
 
-    private void deliverIfOpen(Runnable delivery) {
-        transmitFrame(downstream, () -> {
-            if (isOpen()) {
-                delivery.run();
+    private void runAfterRoundTrip(Runnable action) {
+        deliverIfOpen(_ -> sendToServer(_ -> action.run()));
+    }
+
+    private void sendToServer(LongConsumer delivery) {
+        transmitFrame(upstream, delayMicros -> {
+            if (server != null && !wasReset) {
+                delivery.accept(delayMicros);
             }
         });
     }
 
-    private void transmitFrame(FifoChannel channel, Runnable delivery) {
+    private void deliverIfOpen(LongConsumer delivery) {
+        transmitFrame(downstream, delayMicros -> {
+            if (isOpen()) {
+                delivery.accept(delayMicros);
+            }
+        });
+    }
+
+    /** {@code delivery} gets the frame's link delay, which excludes stalls. */
+    private void transmitFrame(FifoChannel channel, LongConsumer delivery) {
         long sentAt = simulator.getTime();
-        channel.enqueueDelivery(() -> {
+        long[] delayMicros = new long[1];
+        delayMicros[0] = channel.enqueueDelivery(() -> {
             player.link.maxTransitMicros = Math.max(player.link.maxTransitMicros, simulator.getTime() - sentAt);
-            delivery.run();
+            setupDelayMicros += welcomedAt == Simulator.NEVER ? delayMicros[0] : 0;
+            delivery.accept(delayMicros[0]);
         });
     }
 }

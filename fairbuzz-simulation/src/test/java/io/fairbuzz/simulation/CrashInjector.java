@@ -8,6 +8,7 @@ import java.util.Map;
 /** Crashes and restarts nodes, and replaces their disks with old or empty ones. */
 final class CrashInjector {
     private static final long DISK_IMAGE_INTERVAL_MICROS = 4_000_000;
+    private static final long STOP_POLL_INTERVAL_MICROS = 100_000;
 
     private record DiskId(String nodeId, int shard) {}
 
@@ -33,6 +34,25 @@ final class CrashInjector {
             node.process.kill();
         }
         simulator.scheduleAt(restartAt, node::startProcess);
+    }
+
+    /** Drains {@code node}, and ends its process once it has no connection, or else at {@code restartAt}. */
+    void stopNode(Node node, long restartAt) {
+        node.process.drainUntil(Simulator.NEVER);
+        exitWhenEmpty(node.process, restartAt);
+    }
+
+    private void exitWhenEmpty(NodeProcess process, long restartAt) {
+        if (!process.running) {
+            return;
+        }
+        if (process.sockets.isEmpty() || simulator.getTime() >= restartAt) {
+            crashNode(process.node, false, restartAt);
+        } else {
+            simulator.scheduleAt(
+                    Math.min(restartAt, simulator.getTime() + STOP_POLL_INTERVAL_MICROS),
+                    () -> exitWhenEmpty(process, restartAt));
+        }
     }
 
     /** Requires that {@code node} is down. Keeps to the assumption that only a minority of a shard's disks lack data. */

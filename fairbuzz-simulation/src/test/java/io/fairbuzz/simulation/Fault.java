@@ -6,16 +6,8 @@ import java.util.List;
  * An injected fault. The parts of a compound fault have the same {@code startedAt}.
  *
  * @param nodes the nodes that it may keep from serving players
- * @param connections the responsive player connections of those nodes at the start
- * @param peakRoundTripMicros the longest round trip that those connections may have had before
  */
-record Fault(
-        Kind kind,
-        List<Node> nodes,
-        long startedAt,
-        long endedAt,
-        List<ClientSocket> connections,
-        long peakRoundTripMicros) {
+record Fault(Kind kind, List<Node> nodes, long startedAt, long endedAt) {
     /** Elections, reconnects and graces that a fault causes are over this long after its end. */
     static final long RECOVERY_MICROS = 10_000_000;
 
@@ -37,19 +29,22 @@ record Fault(
         TOTAL_PARTITION,
         PEER_CONNECTION_LOSS,
         SLOW_NETWORK,
-        SLOW_DISK;
-
-        boolean blocksClients() {
-            return this == CLIENT_PARTITION || this == TOTAL_PARTITION;
-        }
+        SLOW_DISK,
+        /** A proxy in front of one node or all holds the traffic of some connections, or of all, new ones included. */
+        STALL_CLIENTS,
+        /** Such a proxy resets some or all connections. */
+        RESET_CLIENTS,
+        /** The threads of one node or all need milliseconds for each task, so their queues grow with the load. */
+        SATURATION,
+        /** A saturation in which the gateways also queue joins and prompts. */
+        OVERLOAD,
+        /** A node drains until it has no player, exits and restarts. */
+        STOP,
+        DRAIN;
 
         boolean isPause() {
             return this == PROCESS_PAUSE || this == THREAD_PAUSE;
         }
-    }
-
-    long getDurationMicros() {
-        return endedAt - startedAt;
     }
 
     boolean overlapsInterval(long from, long to) {

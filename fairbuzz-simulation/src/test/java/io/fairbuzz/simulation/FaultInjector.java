@@ -77,6 +77,10 @@ final class FaultInjector {
         }
         long endAt =
                 simulator.getTime() + simulator.drawMicros(20, simulator.drawElement(List.of(400, 2500, 6000, 14_000)));
+        if (kind == Fault.Kind.STALL_CLIENTS && simulator.drawBoolean(0.05)) {
+            // Some of these outlast the wall-time limit.
+            endAt += simulator.drawMicros(20_000, 90_000);
+        }
         simulator.incrementCounter("fault." + kind);
         List<Node> peers = drawPeers(node);
         switch (kind) {
@@ -84,6 +88,8 @@ final class FaultInjector {
                 recordFault(kind, List.of(), endAt);
             case PARTITION, ONE_WAY_PARTITION, SLOW_NETWORK ->
                 recordFault(kind, Stream.concat(Stream.of(node), peers.stream()).toList(), endAt);
+            case STALL_CLIENTS, RESET_CLIENTS, SATURATION, OVERLOAD ->
+                recordFault(kind, simulator.drawBoolean(0.5) ? cluster.nodes : List.of(node), endAt);
             default -> recordFault(kind, List.of(node), endAt);
         }
         injectFault(kind, node, peers, thread, endAt);
@@ -96,18 +102,7 @@ final class FaultInjector {
     }
 
     private void recordFault(Fault.Kind kind, List<Node> nodes, long endAt) {
-        List<ClientSocket> connections = nodes.stream()
-                .filter(Node::isRunning)
-                .flatMap(node -> node.process.sockets.stream())
-                .filter(socket -> socket.client.isResponsive())
-                .map(socket -> socket.client)
-                .toList();
-        long peakRoundTripMicros = connections.stream()
-                .map(socket -> socket.player.link)
-                .mapToLong(link -> link.maxTransitMicros + link.kind.maxRoundTripMicros / 2)
-                .max()
-                .orElse(0);
-        faults.add(new Fault(kind, nodes, simulator.getTime(), endAt, connections, peakRoundTripMicros));
+        faults.add(new Fault(kind, nodes, simulator.getTime(), endAt));
         simulator.traceEvent(() -> faults.getLast().toString());
     }
 
@@ -149,6 +144,50 @@ final class FaultInjector {
                     peer.links.get(node.id).slowUntil = endAt;
                 });
             case SLOW_DISK -> node.diskSlowUntil = endAt;
+            case STALL_CLIENTS, RESET_CLIENTS -> injectProxyFault(faults.getLast());
+            case SATURATION, OVERLOAD -> {
+                long taskMicros = simulator.drawMicros(1, 30);
+                for (Node target : faults.getLast().nodes()) {
+                    target.process.threads.forEach(slowed -> slowed.saturateUntil(endAt, taskMicros));
+                    if (kind == Fault.Kind.OVERLOAD) {
+                        target.process.overloadUntil(endAt);
+                    }
+                }
+            }
+            case STOP -> crashes.stopNode(node, endAt);
+            case DRAIN -> node.process.drainUntil(endAt);
+        }
+    }
+
+    private void injectProxyFault(Fault fault) {
+        double share = simulator.drawElement(List.of(0.2, 0.5, 1.0, 1.0));
+        boolean stalls = fault.kind() == Fault.Kind.STALL_CLIENTS;
+        for (Node node : fault.nodes()) {
+            if (stalls && share == 1) {
+                node.clientsBlockedUntil = Math.max(node.clientsBlockedUntil, fault.endedAt());
+            }
+            List<ClientSocket> hitSockets = node.process.sockets.stream()
+                    .map(socket -> socket.client)
+                    .filter(_ -> simulator.drawBoolean(share))
+                    .toList();
+            boolean hitsOnePlayer = hitSockets.stream()
+                            .filter(socket -> socket.isJoined() && socket.player.isResponsive())
+                            .map(socket -> socket.player)
+                            .distinct()
+                            .count()
+                    < 2;
+            if (stalls && share < 1 && hitsOnePlayer) {
+                // A node cannot tell that from a stall of the player's own link, which SimulatedPlayer injects.
+                continue;
+            }
+            for (ClientSocket socket : hitSockets) {
+                simulator.traceEvent(() -> socket + " is hit by " + fault.kind() + " with share=" + share);
+                if (stalls) {
+                    socket.stalledUntil = Math.max(socket.stalledUntil, fault.endedAt());
+                } else {
+                    socket.reset();
+                }
+            }
         }
     }
 

@@ -14,6 +14,7 @@ final class FifoChannel {
     private final long maxRetransmitMicros;
     private final Queue<Delivery> deliveries = new ArrayDeque<>();
     private boolean scheduled;
+    private long lastDueAt;
 
     /** A blocked channel resumes up to {@code maxRetransmitMicros} after {@code blockedUntil}. */
     FifoChannel(Simulator simulator, LongSupplier delayMicros, LongSupplier blockedUntil, long maxRetransmitMicros) {
@@ -23,17 +24,20 @@ final class FifoChannel {
         this.maxRetransmitMicros = maxRetransmitMicros;
     }
 
-    void enqueueDelivery(Runnable action) {
-        long dueAt = simulator.getTime() + delayMicros.getAsLong();
-        deliveries.add(new Delivery(dueAt, action));
+    /** Returns the delay of this delivery if the channel is never blocked. */
+    long enqueueDelivery(Runnable action) {
+        lastDueAt = Math.max(lastDueAt, simulator.getTime() + delayMicros.getAsLong());
+        deliveries.add(new Delivery(lastDueAt, action));
         if (!scheduled) {
             scheduled = true;
-            simulator.scheduleAt(dueAt, this::runDueDeliveries);
+            simulator.scheduleAt(lastDueAt, this::runDueDeliveries);
         }
+        return lastDueAt - simulator.getTime();
     }
 
     void dropDeliveries() {
         deliveries.clear();
+        lastDueAt = 0;
     }
 
     private void runDueDeliveries() {

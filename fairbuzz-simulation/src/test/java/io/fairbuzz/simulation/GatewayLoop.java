@@ -17,6 +17,9 @@ import java.util.Set;
 final class GatewayLoop implements ShardNetwork {
     private static final long BUSY_MICROS = 20_000;
 
+    /** An event loop recognizes its overload only after this long. */
+    private static final long OVERLOAD_DETECTION_MICROS = 500_000;
+
     final NodeProcess process;
     final SimulatedThread thread;
     final long gatewayId;
@@ -27,6 +30,7 @@ final class GatewayLoop implements ShardNetwork {
     private long pollStartedAt;
     private long drainedAt;
     private long busyUntil;
+    private boolean draining;
 
     GatewayLoop(NodeProcess process, SilenceMonitor silenceMonitor) {
         this.process = process;
@@ -85,9 +89,32 @@ final class GatewayLoop implements ShardNetwork {
         while (!packets.isEmpty()) {
             packets.remove().run();
         }
-        while (gateway.sendQueuedPrompts()) {}
+        if (process.isOverloaded()) {
+            reportOverload();
+        } else {
+            while (gateway.sendQueuedPrompts()) {}
+        }
+        updateDraining();
         long intervalMicros = gateway.tick(drainedAt, process.simulator.getTime() < busyUntil);
         pollStartedAt = thread.readClock();
         return intervalMicros;
+    }
+
+    private void reportOverload() {
+        if (process.simulator.getTime() - process.overloadedSince > OVERLOAD_DETECTION_MICROS) {
+            gateway.reportDisturbance(thread.readClock() - pollStartedAt);
+            gateway.reportDelayedJoins();
+        }
+    }
+
+    private void updateDraining() {
+        if (draining || process.isDraining()) {
+            draining = process.isDraining();
+            gateway.setDraining(draining);
+            process.sockets.stream()
+                    .filter(socket -> socket.loop == this)
+                    .toList()
+                    .forEach(socket -> socket.continueMove(draining));
+        }
     }
 }

@@ -18,14 +18,18 @@ import java.util.function.LongConsumer;
 
 /** The server's end of a player's connection: translates between wire messages and the core. */
 final class GatewaySocket implements PlayerConnection {
+    private static final long MOVE_TIMEOUT_MICROS = 7_000_000;
+
     final ClientSocket client;
 
-    private final GatewayLoop loop;
+    final GatewayLoop loop;
 
     /** Each element takes the earliest possible time of its arrival. */
     private final Queue<LongConsumer> unreadFrames = new ArrayDeque<>();
 
     private PlayerSession session;
+    private boolean welcomed;
+    private long moveSentAt = Simulator.NEVER;
 
     GatewaySocket(GatewayLoop loop, ClientSocket client) {
         this.loop = loop;
@@ -38,6 +42,14 @@ final class GatewaySocket implements PlayerConnection {
     }
 
     void receiveMessage(ClientMessage message) {
+        if (message instanceof ClientMessage.Join && loop.process.isOverloaded()) {
+            loop.process.simulator.scheduleAt(loop.process.overloadedUntil, () -> {
+                if (loop.process.sockets.contains(this)) {
+                    receiveMessage(message);
+                }
+            });
+            return;
+        }
         enqueueFrame(earliest -> handleMessage(message, earliest, loop.thread.readClock()));
     }
 
@@ -50,6 +62,23 @@ final class GatewaySocket implements PlayerConnection {
         });
     }
 
+    /** While the node drains, asks the client to join another node, and later closes the connection. */
+    void continueMove(boolean draining) {
+        long now = loop.process.simulator.getTime();
+        if (!draining) {
+            moveSentAt = Simulator.NEVER;
+        } else if (welcomed && moveSentAt == Simulator.NEVER) {
+            moveSentAt = now;
+            writeFrame(new ServerMessage.Move(client.player.room.listEndpoints(client.node).stream()
+                    .skip(1)
+                    .toList()));
+        } else if (welcomed && now - moveSentAt > MOVE_TIMEOUT_MICROS) {
+            welcomed = false;
+            close(DisconnectReason.DRAINING);
+            session.onClosed(false);
+        }
+    }
+
     void readFrames(long drainedAt) {
         while (!unreadFrames.isEmpty()) {
             unreadFrames.remove().accept(drainedAt);
@@ -58,13 +87,17 @@ final class GatewaySocket implements PlayerConnection {
 
     @Override
     public void sendWelcome() {
-        PlayerHistory player = client.player;
+        welcomed = true;
+        PlayerRecorder player = client.player;
         writeFrame(new ServerMessage.Welcome(player.room.id, player.id, player.room.listEndpoints(client.node)));
     }
 
     @Override
     public void sendPing(int id, int nextMillis, boolean withControlPing) {
-
+        if (withControlPing) {
+            loop.thread.emitOutput(() -> client.deliverControlPing(
+                    () -> enqueueFrame(earliest -> session.onControlPong(id, earliest, loop.thread.readClock()))));
+        }
         writeFrame(new ServerMessage.Ping(id, nextMillis));
     }
 
@@ -93,7 +126,7 @@ final class GatewaySocket implements PlayerConnection {
 
     @Override
     public void sendRefusal(int question, RefusalReason reason) {
-        writeFrame(new ServerMessage.Refusal(question, reason.name(), ""));
+        writeFrame(new ServerMessage.Refusal(question, RulingFrames.formatName(reason), ""));
     }
 
     @Override

@@ -16,14 +16,17 @@ record Intent(Behavior behavior, long reactionMicros, String choice) {
         UNDERSTATE,
         /** Sends no pass, and the answer only after seconds. */
         WITHHOLD,
+        /** Withholds the {@code displayed} frame too. */
+        WITHHOLD_WITH_DISPLAY,
+        /** Leaves, reloads, reconnects or simulates an outage while it withholds the answer. */
+        WITHHOLD_ACROSS_DISRUPTION,
         PASS,
         ANSWER_AFTER_PASS,
         /** Lets the client pass at the cutoff. */
         IDLE;
 
-        /** Returns whether the player's only valid answer is true and is sent at once. */
-        boolean isHonestAnswer() {
-            return this == ANSWER || this == DUPLICATE;
+        boolean isWithholding() {
+            return this == WITHHOLD || this == WITHHOLD_WITH_DISPLAY || this == WITHHOLD_ACROSS_DISRUPTION;
         }
     }
 

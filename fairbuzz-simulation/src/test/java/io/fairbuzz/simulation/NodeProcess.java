@@ -20,6 +20,9 @@ final class NodeProcess {
     final Map<Integer, ShardDriver> replicas = new TreeMap<>();
     final Set<GatewaySocket> sockets = new LinkedHashSet<>();
     boolean running = true;
+    long drainingUntil;
+    long overloadedSince;
+    long overloadedUntil;
 
     private final DriftingClock clock;
 
@@ -33,6 +36,26 @@ final class NodeProcess {
             loops.add(new GatewayLoop(this, silenceMonitor));
         }
         node.disks.forEach((shard, disk) -> replicas.put(shard, new ShardDriver(this, shard, disk)));
+    }
+
+    boolean isDraining() {
+        return simulator.getTime() < drainingUntil;
+    }
+
+    boolean isOverloaded() {
+        return simulator.getTime() < overloadedUntil;
+    }
+
+    void drainUntil(long time) {
+        drainingUntil = Math.max(drainingUntil, time);
+        replicas.values().forEach(replica -> replica.raft.transferLeadership());
+        loops.forEach(loop -> loop.thread.execute(() -> {}));
+    }
+
+    /** The gateways queue joins and prompts until {@code time}. */
+    void overloadUntil(long time) {
+        overloadedSince = isOverloaded() ? overloadedSince : simulator.getTime();
+        overloadedUntil = Math.max(overloadedUntil, time);
     }
 
     SimulatedThread startThread(String name, LongSupplier finishGroup) {

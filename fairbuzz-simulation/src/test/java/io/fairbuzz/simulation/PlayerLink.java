@@ -1,5 +1,7 @@
 package io.fairbuzz.simulation;
 
+import io.fairbuzz.loadtest.history.Interruption;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A player's network. Unless it is stalled, its round trip is within every allowance. */
@@ -29,15 +31,29 @@ final class PlayerLink {
     long maxTransitMicros;
 
     private final Simulator simulator;
+    private final List<Interruption> stalls = new ArrayList<>();
 
     PlayerLink(Simulator simulator) {
         this.simulator = simulator;
         this.kind = simulator.drawElement(List.of(Kind.values()));
     }
 
-    /** Returns whether the round trips of a reconnect together stay within every allowance. */
-    boolean isFast() {
-        return kind.maxRoundTripMicros < MAX_ROUND_TRIP_MICROS;
+    /** Delivers nothing until {@code endAt}. Returns the whole stall, which may continue an earlier one. */
+    Interruption stallUntil(long endAt) {
+        long startAt = simulator.getTime();
+        if (!stalls.isEmpty() && stalls.getLast().endAt() + kind.maxRoundTripMicros >= startAt) {
+            startAt = stalls.removeLast().startAt();
+        }
+        stalledUntil = Math.max(stalledUntil, endAt);
+        long resumedAt = stalledUntil + ClientSocket.MAX_RETRANSMIT_MICROS;
+        stalls.add(Interruption.ofStall(startAt, resumedAt, resumedAt - startAt + kind.maxRoundTripMicros));
+        return stalls.getLast();
+    }
+
+    long sumStallMicros(long fromAt, long toAt) {
+        return stalls.stream()
+                .mapToLong(stall -> stall.computeOverlapMicros(fromAt, toAt))
+                .sum();
     }
 
     long drawOneWayMicros() {

@@ -5,9 +5,9 @@ import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.List;
-import java.util.Objects;
+import java.util.Locale;
 
-/** Converts the core's rulings to wire messages. Statuses and reasons keep the names of their enum constants. */
+/** Converts the core's rulings to wire messages. */
 final class RulingFrames {
     private RulingFrames() {}
 
@@ -23,9 +23,14 @@ final class RulingFrames {
 
     static ServerMessage.Outcome convertOutcome(PlayerOutcome outcome) {
         return new ServerMessage.Outcome(
-                outcome.getStatus().name(),
+                formatName(outcome.getStatus()),
                 outcome.rank(),
                 outcome.reactionMicros(),
-                Objects.toString(outcome.refusal(), null));
+                formatName(outcome.refusal()));
+    }
+
+    /** Returns null for null. */
+    static String formatName(Enum<?> constant) {
+        return constant == null ? null : constant.name().toLowerCase(Locale.ROOT);
     }
 }

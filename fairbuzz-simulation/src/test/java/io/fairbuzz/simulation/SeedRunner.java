@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 
 /** Runs a range of seeds on all cores. As a program, it takes the first seed and the seed count. */
 final class SeedRunner {
-    private static final int MAX_TRACE_COUNT = 3;
+    private static final int MAX_TRACE_COUNT = Integer.getInteger("simulation.traces", 3);
 
     /** How often each fault, behavior, reply and check occurred, and how many seeds failed each check. */
     final Map<String, Long> counters = new TreeMap<>();

@@ -15,11 +15,11 @@ final class SimulatedHost {
 
     private final Cluster cluster;
     private final Simulator simulator;
-    private final RoomHistory room;
+    private final RoomRecorder room;
     private final BooleanSupplier areFaultsOver;
     private boolean finished;
 
-    SimulatedHost(RoomHistory room, BooleanSupplier areFaultsOver) {
+    SimulatedHost(RoomRecorder room, BooleanSupplier areFaultsOver) {
         this.room = room;
         this.areFaultsOver = areFaultsOver;
         cluster = room.cluster;
@@ -39,14 +39,17 @@ final class SimulatedHost {
     }
 
     private void openNextQuestion() {
-        boolean last = areFaultsOver.getAsBoolean() && room.players.stream().allMatch(PlayerHistory::isResponsive);
-        QuestionHistory question = room.addQuestion(drawSettings());
+        boolean last = areFaultsOver.getAsBoolean() && room.players.stream().allMatch(PlayerRecorder::isResponsive);
+        QuestionRecorder question = room.addQuestion(drawSettings());
         HostRequest request = new HostRequest.OpenQuestion(room.id, question.number, question.settings);
         simulator.traceEvent(() -> "host sends " + request);
-        sendRequest(request, _ -> pollRuling(question, last));
+        sendRequest(request, _ -> {
+            question.record.openedAt = simulator.getTime();
+            pollRuling(question, last);
+        });
     }
 
-    private void pollRuling(QuestionHistory question, boolean last) {
+    private void pollRuling(QuestionRecorder question, boolean last) {
         sendRequest(question.createRulingRequest(), reply -> {
             if (!(reply instanceof HostReply.RulingPage)) {
                 simulator.scheduleAfter(simulator.drawMicros(20, 500), () -> pollRuling(question, last));
@@ -59,11 +62,11 @@ final class SimulatedHost {
             }
         });
         // These reads go on while the poll above is waiting for an unresponsive replica.
-        QuestionHistory audited = room.getQuestion(Math.max(1, question.number - simulator.random.nextInt(3)));
+        QuestionRecorder audited = room.getQuestion(Math.max(1, question.number - simulator.random.nextInt(3)));
         HostRequest audit = simulator.drawElement(List.of(
                 audited.createRulingRequest(),
                 new HostRequest.GetAnswer(room.id, audited.number, simulator.drawElement(room.players).id),
-                RoomHistory.FEED_REQUEST));
+                RoomRecorder.FEED_REQUEST));
         simulator.scheduleAfter(simulator.drawMicros(0, 3000), () -> sendAttempt(audit, _ -> {}));
     }
 

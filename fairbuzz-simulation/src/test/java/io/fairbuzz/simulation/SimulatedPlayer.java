@@ -1,15 +1,18 @@
 package io.fairbuzz.simulation;
 
 import io.fairbuzz.client.player.Connection;
+import io.fairbuzz.client.player.Connector;
+import io.fairbuzz.client.player.HandshakeProbe;
 import io.fairbuzz.client.player.PlayerListener;
 import io.fairbuzz.client.player.PlayerSession;
+import io.fairbuzz.loadtest.history.Interruption;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.concurrent.CompletableFuture;
 
 /** A person and their device, around the production {@link PlayerSession}. */
-final class SimulatedPlayer implements PlayerListener {
+final class SimulatedPlayer implements PlayerListener, Connector {
     enum Disruption {
         RECONNECT,
         /** The device changes its network, so the server is not told that the old connections have ended. */
@@ -23,7 +26,7 @@ final class SimulatedPlayer implements PlayerListener {
 
     private final Cluster cluster;
     private final Simulator simulator;
-    private final PlayerHistory history;
+    private final PlayerRecorder recorder;
     private final DriftingClock clock;
     private final List<String> endpoints;
     private final long disruptionsStopAt;
@@ -32,13 +35,13 @@ final class SimulatedPlayer implements PlayerListener {
     /** Null between sessions. */
     private PlayerSession currentSession;
 
-    SimulatedPlayer(PlayerHistory history, Node firstEndpoint, long disruptionsStopAt) {
-        this.history = history;
+    SimulatedPlayer(PlayerRecorder recorder, Node firstEndpoint, long disruptionsStopAt) {
+        this.recorder = recorder;
         this.disruptionsStopAt = disruptionsStopAt;
         cluster = firstEndpoint.cluster;
         simulator = cluster.simulator;
         clock = new DriftingClock(simulator);
-        endpoints = history.room.listEndpoints(firstEndpoint);
+        endpoints = recorder.room.listEndpoints(firstEndpoint);
     }
 
     void start() {
@@ -50,60 +53,94 @@ final class SimulatedPlayer implements PlayerListener {
 
     @Override
     public void onPrompt(PlayerSession session, ServerMessage.Prompt prompt) {
-        Intent intent = history.getAnswer(prompt.question()).intent;
-        clock.scheduleAfter(intent.reactionMicros(), () -> {
-            if (session == currentSession) {
-                respondToPrompt(session, prompt, intent);
-            }
-        });
+        AnswerRecorder answer = recorder.getAnswer(prompt.question());
+        if (!answer.intent.behavior().isWithholding()) {
+            clock.scheduleAfter(answer.intent.reactionMicros(), () -> {
+                if (session == currentSession) {
+                    respondToPrompt(prompt, answer.intent);
+                }
+            });
+        } else if (answer.firstDisplayedAt == simulator.getTime()) {
+            withholdAnswer(prompt, answer);
+        }
     }
 
     @Override
     public void onSessionEnd(int closeCode) {
-        history.recordEviction(closeCode);
-        restartSession(1000);
+        recorder.recordEviction(closeCode);
+        restartSession(Interruption.Cause.ABSENCE, 1000);
     }
 
-    private void respondToPrompt(PlayerSession session, ServerMessage.Prompt prompt, Intent intent) {
+    private void respondToPrompt(ServerMessage.Prompt prompt, Intent intent) {
+        PlayerSession session = currentSession;
         int question = prompt.question();
-        long reactionMicros = prompt.elapsedMicros() + intent.reactionMicros();
-        LongConsumer submitAnswer = micros ->
-                history.getAnswer(question).awaitingReply |= session.submitAnswer(question, micros, intent.choice());
-        LongConsumer injectAnswer =
-                micros -> injectFrame(new ClientMessage.Answer(question, prompt.stamp(), micros, intent.choice()));
+        long trueMicros = prompt.elapsedMicros() + intent.reactionMicros();
         if (!prompt.eligible()) {
-            injectAnswer.accept(reactionMicros);
+            injectAnswer(prompt, trueMicros, trueMicros);
             return;
         }
         switch (intent.behavior()) {
-            case ANSWER -> submitAnswer.accept(reactionMicros);
+            case ANSWER -> submitAnswer(question, trueMicros, trueMicros);
             case DUPLICATE -> {
-                submitAnswer.accept(reactionMicros);
+                submitAnswer(question, trueMicros, trueMicros);
                 scheduleRetries(() -> session.resendSubmission(question));
             }
             case FORGE_STAMP -> {
-                injectFrame(new ClientMessage.Answer(question, AnswerHistory.FORGED_STAMP, reactionMicros - 1, "a"));
-                injectAnswer.accept(reactionMicros);
+                recorder.getAnswer(question).record.forgedStamp = true;
+                injectFrame(new ClientMessage.Answer(question, AnswerRecorder.FORGED_STAMP, trueMicros - 1, "a"));
+                injectAnswer(prompt, trueMicros, trueMicros);
             }
             case CONFLICT -> {
-                submitAnswer.accept(reactionMicros);
-                scheduleRetries(() -> injectAnswer.accept(reactionMicros * 3 / 4));
+                submitAnswer(question, trueMicros, trueMicros);
+                if (recorder.getAnswer(question).record.answered) {
+                    scheduleRetries(() -> injectAnswer(prompt, trueMicros * 3 / 4, trueMicros));
+                }
             }
             case OVERSTATE -> {
-                submitAnswer.accept(reactionMicros + simulator.drawMicros(10, 1200));
+                submitAnswer(question, trueMicros + simulator.drawMicros(10, 1200), trueMicros);
                 // The round trip grows until the same report is possible.
                 scheduleRetries(() -> session.resendSubmission(question));
             }
-            case UNDERSTATE -> submitAnswer.accept(reactionMicros / 3);
-            case WITHHOLD ->
-                simulator.scheduleAfter(simulator.drawMicros(1000, 6000), () -> submitAnswer.accept(reactionMicros));
+            case UNDERSTATE -> submitAnswer(question, intent.reactionMicros() / 3, intent.reactionMicros());
             case PASS -> session.submitPass(question);
             case ANSWER_AFTER_PASS -> {
                 session.submitPass(question);
-                scheduleRetries(() -> injectAnswer.accept(reactionMicros));
+                recorder.getAnswer(question).recordPass();
+                scheduleRetries(() -> injectAnswer(prompt, trueMicros, trueMicros));
             }
-            case IDLE -> {}
+            case IDLE, WITHHOLD, WITHHOLD_WITH_DISPLAY, WITHHOLD_ACROSS_DISRUPTION -> {}
         }
+    }
+
+    /** Reports the intended time seconds later, from whichever session is current by then. */
+    private void withholdAnswer(ServerMessage.Prompt prompt, AnswerRecorder answer) {
+        long reportedMicros = answer.intent.reactionMicros();
+        long trueMicros = reportedMicros + simulator.drawMicros(50, simulator.drawElement(List.of(1000, 6000)));
+        if (answer.intent.behavior() == Intent.Behavior.WITHHOLD_ACROSS_DISRUPTION) {
+            simulator.scheduleAfter(simulator.random.nextLong(trueMicros), this::disruptSessionIfAllowed);
+        }
+        simulator.scheduleAfter(trueMicros, () -> {
+            if (!submitAnswer(prompt.question(), reportedMicros, trueMicros)) {
+                injectAnswer(prompt, reportedMicros, trueMicros);
+            }
+        });
+    }
+
+    private boolean submitAnswer(int question, long reportedMicros, long trueMicros) {
+        AnswerRecorder answer = recorder.getAnswer(question);
+        boolean submitted =
+                currentSession != null && currentSession.submitAnswer(question, reportedMicros, answer.intent.choice());
+        if (submitted) {
+            answer.recordAnswer(reportedMicros, trueMicros, true);
+        }
+        return submitted;
+    }
+
+    private void injectAnswer(ServerMessage.Prompt prompt, long reportedMicros, long trueMicros) {
+        AnswerRecorder answer = recorder.getAnswer(prompt.question());
+        answer.recordAnswer(reportedMicros, trueMicros, false);
+        injectFrame(
+                new ClientMessage.Answer(prompt.question(), prompt.stamp(), reportedMicros, answer.intent.choice()));
     }
 
     /** The delays aim before the commit of the first copy, before the ruling, and after it. */
@@ -115,74 +152,83 @@ final class SimulatedPlayer implements PlayerListener {
 
     /** Sends a frame that the production client would refuse to send. */
     private void injectFrame(ClientMessage message) {
-        history.sockets.stream().filter(ClientSocket::isJoined).forEach(socket -> socket.sendMessage(message));
+        recorder.sockets.stream().filter(ClientSocket::isJoined).forEach(socket -> socket.sendMessage(message));
     }
 
     private void startSession() {
-        history.recordSessionStart();
+
         currentSession = new PlayerSession(
-                new ClientMessage.Join(history.id, "session-" + ++sessionCount),
+                new ClientMessage.Join(recorder.id, "session-" + ++sessionCount),
                 endpoints,
-                this::openConnection,
+                this,
                 clock,
                 simulator.random,
                 this);
         currentSession.start();
     }
 
-    private Connection openConnection(String endpoint, Connection.Listener listener) {
-        if (history.sockets.stream().anyMatch(ClientSocket::isJoined)) {
-            simulator.incrementCounter("player.hedged");
-        }
-        return new ClientSocket(history, cluster.getNode(endpoint), listener);
+    @Override
+    public CompletableFuture<Boolean> probeEndpoint(String endpoint) {
+        return HandshakeProbe.probeEndpoint(this, endpoint);
     }
 
-    private void restartSession(long maxDelayMillis) {
+    @Override
+    public Connection openConnection(String endpoint, Connection.Listener listener) {
+        if (recorder.sockets.stream().anyMatch(ClientSocket::isJoined)) {
+            simulator.incrementCounter("player.hedged");
+        }
+        return new ClientSocket(recorder, cluster.getNode(endpoint), listener);
+    }
+
+    private void restartSession(Interruption.Cause cause, long maxDelayMillis) {
         currentSession = null;
-        history.sockets.forEach(ClientSocket::abandon);
-        history.recordOutage();
+        recorder.sockets.forEach(ClientSocket::abandon);
+        recorder.recordDisconnect(cause);
+        recorder.recordSessionEnd();
         simulator.scheduleAfter(simulator.drawMicros(0, maxDelayMillis), this::startSession);
     }
 
     private void scheduleDisruption() {
         simulator.scheduleAfter(simulator.drawMicros(100, 16_000), () -> {
             if (simulator.getTime() < disruptionsStopAt) {
-                if (currentSession != null) {
-                    disruptSession(simulator.drawElement(List.of(Disruption.values())));
-                }
+                disruptSessionIfAllowed();
                 scheduleDisruption();
             }
         });
     }
 
+    private void disruptSessionIfAllowed() {
+        if (currentSession != null && simulator.getTime() < disruptionsStopAt) {
+            disruptSession(simulator.drawElement(List.of(Disruption.values())));
+        }
+    }
+
     private void disruptSession(Disruption disruption) {
-        simulator.traceEvent(() -> history.id + " " + disruption);
+        simulator.traceEvent(() -> recorder.id + " " + disruption);
         simulator.incrementCounter("player." + disruption);
         switch (disruption) {
             case RECONNECT, SILENT_RECONNECT -> {
-                history.recordReconnect();
+                recorder.recordDisconnect(
+                        disruption == Disruption.RECONNECT ? Interruption.Cause.CLOSE : Interruption.Cause.SILENT_LOSS);
                 if (disruption == Disruption.SILENT_RECONNECT) {
-                    history.sockets.forEach(ClientSocket::abandon);
+                    recorder.sockets.forEach(ClientSocket::abandon);
                 }
                 currentSession.reconnect();
             }
-            case STALL -> {
-                history.link.stalledUntil =
-                        Math.max(history.link.stalledUntil, simulator.getTime() + simulator.drawMicros(300, 7000));
-                history.recordOutage();
-            }
+            case STALL ->
+                recorder.recordStall(recorder.link.stallUntil(
+                        simulator.getTime() + simulator.drawMicros(100, simulator.drawElement(List.of(800, 7000)))));
             case RELOAD -> {
                 currentSession.disconnect();
-                restartSession(500);
+                restartSession(Interruption.Cause.CLOSE, 500);
             }
             case LEAVE -> {
-                history.recordLeave();
                 currentSession.leaveRoom();
-                restartSession(8000);
+                restartSession(Interruption.Cause.ABSENCE, 8000);
             }
             case VANISH -> {
                 currentSession.halt();
-                restartSession(15_000);
+                restartSession(Interruption.Cause.ABSENCE, 15_000);
             }
         }
     }

@@ -16,6 +16,8 @@ final class SimulatedThread {
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private long pausedUntil = -1;
     private long wakeUpAt = Simulator.NEVER;
+    private long saturatedUntil;
+    private long taskMicros;
     private boolean stopped;
     private Runnable breakpointAction;
     private int stepsUntilBreakpoint;
@@ -61,6 +63,12 @@ final class SimulatedThread {
         if (!isPaused()) {
             pausedUntil = time;
         }
+    }
+
+    /** Until {@code time}, each task of a group delays the next group by {@code newTaskMicros}. */
+    void saturateUntil(long time, long newTaskMicros) {
+        saturatedUntil = time;
+        taskMicros = newTaskMicros;
     }
 
     void stop() {
@@ -110,10 +118,14 @@ final class SimulatedThread {
             scheduleWakeUp(0);
             return;
         }
+        long busyUntil = Math.min(saturatedUntil, simulator.getTime() + (1 + tasks.size()) * taskMicros);
         while (!tasks.isEmpty()) {
             tasks.remove().run();
         }
         long intervalMicros = finishGroup.getAsLong();
+        if (busyUntil > simulator.getTime()) {
+            pauseUntil(busyUntil);
+        }
         if (intervalMicros != Simulator.NEVER) {
             scheduleWakeUp(intervalMicros);
         }

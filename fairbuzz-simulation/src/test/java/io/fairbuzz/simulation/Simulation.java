@@ -21,7 +21,7 @@ final class Simulation {
     private final Simulator simulator;
     private final Cluster cluster;
     private final FaultInjector injector;
-    private final List<RoomHistory> rooms = new ArrayList<>();
+    private final List<RoomRecorder> rooms = new ArrayList<>();
     private final List<SimulatedHost> hosts = new ArrayList<>();
 
     private Simulation(Simulator simulator) {
@@ -49,12 +49,12 @@ final class Simulation {
     }
 
     private void addRoom() {
-        RoomHistory room = new RoomHistory(cluster, injector.faults);
+        RoomRecorder room = new RoomRecorder(cluster, injector.faults);
         List<Node> gateways =
                 simulator.drawBoolean(0.5) ? cluster.nodes : List.of(simulator.drawElement(cluster.nodes));
         List<SimulatedPlayer> players = new ArrayList<>();
         for (int remaining = simulator.random.nextInt(1, 15); remaining > 0; remaining--) {
-            PlayerHistory player = new PlayerHistory(room, "p" + rooms.size() + (char) ('a' + players.size()));
+            PlayerRecorder player = new PlayerRecorder(room, "p" + rooms.size() + (char) ('a' + players.size()));
             room.players.add(player);
             players.add(new SimulatedPlayer(player, simulator.drawElement(gateways), FAULT_PHASE_MICROS));
         }
@@ -75,9 +75,10 @@ final class Simulation {
         cluster.logMonitor.checkAgreement();
         Check.LIVENESS.require(areHostsFinished(), () -> "a room has not completed a round with all its players");
         simulator.runUntil(simulator.getTime() + DRAIN_MICROS);
-        for (RoomHistory room : rooms) {
+        for (RoomRecorder room : rooms) {
             checkDeliveries(room);
             cluster.listRunningReplicas(room.shard).forEach(replica -> auditReplica(room, replica));
+            room.checkHistory();
         }
     }
 
@@ -85,16 +86,11 @@ final class Simulation {
         return hosts.stream().allMatch(SimulatedHost::isFinished);
     }
 
-    private static void checkDeliveries(RoomHistory room) {
-        for (QuestionHistory question : room.questions) {
-            question.answers
-                    .values()
-                    .forEach(answer ->
-                            Check.P3_EVERY_ANSWER_GETS_A_REPLY.require(!answer.awaitingReply, answer::toString));
-        }
-        for (AnswerHistory answer : room.questions.getLast().answers.values()) {
-            Check.LIVENESS.require(answer.rulingFrame != null, () -> answer + " got no ruling");
-            for (ClientSocket socket : answer.player.sockets) {
+    private static void checkDeliveries(RoomRecorder room) {
+        for (PlayerRecorder player : room.players) {
+            AnswerRecorder answer = player.getAnswer(room.questions.size());
+            Check.LIVENESS.require(answer.record.status != null, () -> answer + " got no ruling");
+            for (ClientSocket socket : player.sockets) {
                 Check.P3_EVERY_ANSWER_GETS_A_REPLY.require(
                         !socket.isOpen() || socket.missingReplyCount == 0,
                         () -> socket + " has missingReplyCount=" + socket.missingReplyCount);
@@ -103,10 +99,10 @@ final class Simulation {
     }
 
     /** Reads every result from the replica's own state, and checks it like any other reply. */
-    private void auditReplica(RoomHistory room, ShardDriver replica) {
+    private void auditReplica(RoomRecorder room, ShardDriver replica) {
         Check.LIVENESS.require(!replica.raft.recovery.isRecovering(), () -> replica + " has not recovered");
-        List<HostRequest> requests = new ArrayList<>(List.of(RoomHistory.FEED_REQUEST));
-        for (QuestionHistory question : room.questions) {
+        List<HostRequest> requests = new ArrayList<>(List.of(RoomRecorder.FEED_REQUEST));
+        for (QuestionRecorder question : room.questions) {
             requests.add(question.createRulingRequest());
             room.players.forEach(
                     player -> requests.add(new HostRequest.GetAnswer(room.id, question.number, player.id)));

@@ -3,6 +3,7 @@ package io.fairbuzz.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.loadtest.check.Findings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -46,14 +47,13 @@ class SimulationTest {
         return Stream.of(
                         Stream.of(Fault.Kind.values()).map(kind -> "fault." + kind),
                         Stream.of(SimulatedPlayer.Disruption.values()).map(disruption -> "player." + disruption),
-                        Stream.of(RefusalReason.values()).map(reason -> "reply." + reason),
+                        Stream.of(RefusalReason.values()).map(reason -> "reply." + RulingFrames.formatName(reason)),
                         Stream.of(
-                                        Check.P5_FAILURE_COSTS_NO_ANSWER,
-                                        Check.P6_SLOW_LINK_COSTS_NO_ANSWER,
-                                        Check.P7_PAUSE_COSTS_NO_ANSWER)
-                                .map(check -> "checked." + check),
-                        Stream.of("player.hedged", "raft.disk_rolled_back", "raft.snapshot_installed"),
-                        Stream.of("ruling.buzzer_cutoff", "ruling.tie_breaker"))
+                                        Findings.Counter.ELIGIBLE_ANSWERS,
+                                        Findings.Counter.HONEST_WINNERS_VERIFIED,
+                                        Findings.Counter.UNDER_REPORT_WINNERS_FLAGGED)
+                                .map(counter -> "history." + counter),
+                        Stream.of("player.hedged", "raft.disk_rolled_back", "raft.snapshot_installed"))
                 .flatMap(Function.identity())
                 .toList();
     }

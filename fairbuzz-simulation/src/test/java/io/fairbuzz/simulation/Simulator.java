@@ -66,7 +66,13 @@ final class Simulator {
     }
 
     void incrementCounter(String name) {
-        counters.merge(name, 1L, Long::sum);
+        addToCounter(name, 1);
+    }
+
+    void addToCounter(String name, long count) {
+        if (count != 0) {
+            counters.merge(name, count, Long::sum);
+        }
     }
 
     long drawMicros(long minMillis, long maxMillis) {

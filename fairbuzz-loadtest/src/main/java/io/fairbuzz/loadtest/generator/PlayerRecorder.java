@@ -102,12 +102,8 @@ final class PlayerRecorder implements LinkObserver {
                     record.promptDelayUs = delayMicros;
                 }
             }
-            case ServerMessage.Cutoff cutoff -> {
-                RoundRecord record = player.getOrCreateRound(cutoff.question());
-                if (record.lowestCutoffUs == null || cutoff.cutoffMicros() < record.lowestCutoffUs) {
-                    record.lowestCutoffUs = cutoff.cutoffMicros();
-                }
-            }
+            case ServerMessage.Cutoff cutoff ->
+                player.getOrCreateRound(cutoff.question()).recordCutoff(cutoff.cutoffMicros());
             case ServerMessage.Receipt receipt ->
                 player.getOrCreateRound(receipt.question()).recordReceipt(receipt.reactionMicros(), readAt);
             case ServerMessage.Refusal refusal ->

@@ -114,6 +114,12 @@ public final class RoundRecord {
         return hash;
     }
 
+    public void recordCutoff(long cutoffUs) {
+        if (lowestCutoffUs == null || cutoffUs < lowestCutoffUs) {
+            lowestCutoffUs = cutoffUs;
+        }
+    }
+
     public void recordReceipt(long reactionUs, long readAt) {
         replyInconsistent |= hasReceipt() && reactionUs != acceptedUs;
         acceptedUs = reactionUs;

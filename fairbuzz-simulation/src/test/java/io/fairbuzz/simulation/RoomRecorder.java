@@ -6,17 +6,21 @@ import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.loadtest.check.Findings;
+import io.fairbuzz.loadtest.check.HistoryChecker;
+import io.fairbuzz.loadtest.history.RoomHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What one room's host and players have sent and received. Each new record is checked against all earlier ones. */
-final class RoomHistory {
+/** Records what one room's host and players have sent and received. */
+final class RoomRecorder {
     static final HostRequest FEED_REQUEST = new HostRequest.GetFeed(0, Integer.MAX_VALUE, 0);
 
     private static final List<RoomSettings> SETTINGS = List.of(
-            new RoomSettings(1_200_000, 3_000_000),
+            new RoomSettings(1_000_000, 3_000_000),
             new RoomSettings(1_200_000, 3_000_000),
             new RoomSettings(1_000_000, 2_500_000),
             new RoomSettings(2_000_000, 5_000_000));
@@ -26,19 +30,22 @@ final class RoomHistory {
     final int shard;
     final String id;
     final RoomSettings settings;
-    final List<PlayerHistory> players = new ArrayList<>();
-    final List<QuestionHistory> questions = new ArrayList<>();
+    final RoomHistory history = new RoomHistory();
+    final List<PlayerRecorder> players = new ArrayList<>();
+    final List<QuestionRecorder> questions = new ArrayList<>();
 
     private final List<String> fallbackEndpoints;
     private List<RulingSummary> longestFeed = List.of();
 
-    RoomHistory(Cluster cluster, List<Fault> faults) {
+    RoomRecorder(Cluster cluster, List<Fault> faults) {
         this.cluster = cluster;
         this.faults = faults;
         Simulator simulator = cluster.simulator;
         shard = simulator.random.nextInt(cluster.membersByShard.size());
         id = RoomIds.createRoomId(shard, simulator.random);
         settings = simulator.drawElement(SETTINGS);
+        history.roomId = id;
+        history.maxLinkDelayUs = settings.maxLinkDelayMicros();
         fallbackEndpoints = simulator.drawPermutation(cluster.getMemberIds(shard));
     }
 
@@ -48,12 +55,12 @@ final class RoomHistory {
                 .toList();
     }
 
-    QuestionHistory addQuestion(QuestionSettings questionSettings) {
-        questions.add(new QuestionHistory(this, questions.size() + 1, questionSettings));
+    QuestionRecorder addQuestion(QuestionSettings questionSettings) {
+        questions.add(new QuestionRecorder(this, questions.size() + 1, questionSettings));
         return questions.getLast();
     }
 
-    QuestionHistory getQuestion(int number) {
+    QuestionRecorder getQuestion(int number) {
         return questions.get(number - 1);
     }
 
@@ -66,12 +73,30 @@ final class RoomHistory {
         } else if (reply instanceof HostReply.FeedPage page) {
             recordFeed(page.rulings(), sentAt);
         } else if (request instanceof HostRequest.GetRuling read) {
-            Check.P1_NO_STALE_NEGATIVE.require(sentAt <= getQuestion(read.question()).ruledAt, detail);
+            Check.P1_NO_STALE_NEGATIVE.require(!getQuestion(read.question()).wasRulingSeenBefore(sentAt), detail);
         } else if (request instanceof HostRequest.GetAnswer read && reply instanceof HostReply.AnswerState state) {
-            QuestionHistory question = getQuestion(read.question());
-            Check.P1_NO_STALE_NEGATIVE.require(state.outcome() != null || sentAt <= question.ruledAt, detail);
+            QuestionRecorder question = getQuestion(read.question());
+            Check.P1_NO_STALE_NEGATIVE.require(
+                    state.outcome() != null || !question.wasRulingSeenBefore(sentAt), detail);
             question.answers.get(read.playerId()).recordState(state);
         }
+    }
+
+    void checkHistory() {
+        questions.forEach(QuestionRecorder::completeRecord);
+        Findings findings = new Findings();
+        HistoryChecker.checkRoom(history, number -> getQuestion(number).getRules(), findings);
+        for (Findings.Counter counter : Findings.Counter.values()) {
+            cluster.simulator.addToCounter("history." + counter, findings.sumCounts(counter));
+        }
+        cluster.simulator.addToCounter("history.RULINGS", findings.rulingCount);
+        cluster.simulator.addToCounter("history.WALL_TIME_LIMIT_RULINGS", findings.wallTimeLimitCount);
+        Check.HISTORY.require(
+                !findings.hasFailure(),
+                () -> findings.examples.entrySet().stream()
+                        .map(example ->
+                                example.getKey() + ": " + example.getValue().getFirst())
+                        .collect(Collectors.joining("\n  ")));
     }
 
     private void recordFeed(List<RulingSummary> feed, long sentAt) {
@@ -85,8 +110,8 @@ final class RoomHistory {
                 getQuestion(questionCount).recordDigest(summary.digest());
             }
         }
-        for (QuestionHistory omitted : questions.subList(questionCount, questions.size())) {
-            Check.P1_NO_STALE_NEGATIVE.require(sentAt <= omitted.ruledAt, () -> "the feed omits " + omitted);
+        for (QuestionRecorder omitted : questions.subList(questionCount, questions.size())) {
+            Check.P1_NO_STALE_NEGATIVE.require(!omitted.wasRulingSeenBefore(sentAt), () -> "the feed omits " + omitted);
         }
     }
 }

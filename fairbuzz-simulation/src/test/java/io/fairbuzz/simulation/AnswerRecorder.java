@@ -1,0 +1,182 @@
+package io.fairbuzz.simulation;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.loadtest.history.RoundRecord;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Records what one player sent for one question, and what the player and the host were told about it. */
+final class AnswerRecorder {
+    /** Well-formed, with a wrong MAC. */
+    static final String FORGED_STAMP = "A".repeat(28);
+
+    private static final long ESTIMATE_TOLERANCE_MICROS = 30_000;
+    private static final long MAX_FIBER_PREDICTION_MILLIS = 100;
+
+    final Intent intent;
+    final RoundRecord record;
+
+    /** When any session of the player first got the prompt, or 0. */
+    long firstDisplayedAt;
+
+    private final QuestionRecorder question;
+    private final PlayerRecorder player;
+    private final Simulator simulator;
+    private long arrivedAt;
+    private boolean passSent;
+    private boolean awaitingReply;
+    private PlayerOutcome hostOutcome;
+
+    AnswerRecorder(QuestionRecorder question, PlayerRecorder player, Intent intent) {
+        this.question = question;
+        this.player = player;
+        this.intent = intent;
+        simulator = question.simulator;
+        record = player.record.getOrCreateRound(question.number);
+        record.honesty = player.cheat.getHonesty(intent.behavior());
+        record.choice = intent.choice();
+        record.newSession = !player.sessionWelcomed;
+    }
+
+    void recordPrompt(ServerMessage.Prompt prompt, long writtenAt, long delayMicros) {
+        if (record.promptReadAt == 0) {
+            record.promptReadAt = writtenAt;
+            record.promptDelayUs = delayMicros;
+            record.displayedAt = simulator.getTime();
+            record.elapsedUs = prompt.elapsedMicros();
+            record.promptIneligible = !prompt.eligible();
+            firstDisplayedAt = firstDisplayedAt == 0 ? record.displayedAt : firstDisplayedAt;
+        }
+    }
+
+    /** A new session of a player who has not responded is owed the prompt again. */
+    void recordSessionEnd() {
+        awaitingReply = false;
+        if (question.record.ruledAt == 0) {
+            record.newSession = true;
+            if (!record.answered && !passSent) {
+                record.promptReadAt = 0;
+                record.displayedAt = 0;
+            }
+        }
+    }
+
+    void recordSessionWelcome() {
+        if (record.newSession && record.promptReadAt == 0) {
+            record.elapsedUs = simulator.getTime() - question.record.sentAt;
+        }
+    }
+
+    /** {@code isResent} says whether the session repeats the answer until it has a reply. */
+    void recordAnswer(long reportedMicros, long trueMicros, boolean isResent) {
+        awaitingReply |= isResent;
+        if (!record.answered) {
+            record.answered = true;
+            record.passedFirst = passSent;
+            record.inputAt = simulator.getTime();
+            record.reportedUs = reportedMicros;
+            record.trueReactionUs = trueMicros;
+        } else if (reportedMicros != record.reportedUs) {
+            record.conflictingUs = Stream.concat(record.conflictingUs.stream(), Stream.of(reportedMicros))
+                    .toList();
+        }
+    }
+
+    void recordPass() {
+        passSent = true;
+    }
+
+    void recordArrival(long delayMicros) {
+        if (arrivedAt == 0) {
+            arrivedAt = simulator.getTime();
+            record.writtenAt = arrivedAt;
+            record.uplinkDelayUs = delayMicros;
+        }
+    }
+
+    /** {@code reason} is null for a receipt. */
+    void recordReply(long reactionMicros, String reason, long writtenAt) {
+        simulator.incrementCounter("reply." + Objects.requireNonNullElse(reason, RoundRecord.RECEIPT));
+        awaitingReply = false;
+        recordVerdict(reactionMicros, reason, writtenAt);
+    }
+
+    void recordRuling(ServerMessage.Ruling frame, long writtenAt, long delayMicros) {
+        question.recordDigest(frame.digest());
+        record.recordRuling(frame, writtenAt, delayMicros);
+    }
+
+    void recordState(HostReply.AnswerState state) {
+        for (JudgedAnswer judged : Arrays.asList(state.judged(), state.lateAnswer())) {
+            if (judged != null) {
+                checkEstimates(judged.evidence());
+                recordVerdict(
+                        judged.answer().reactionMicros(),
+                        RulingFrames.formatName(judged.refusal()),
+                        simulator.getTime());
+            }
+        }
+        if (state.outcome() != null) {
+            hostOutcome = Check.P1_RULING_NEVER_CHANGES.requireUnchanged(this, hostOutcome, state.outcome());
+        }
+    }
+
+    /** Adds what is known only at the end of the run. */
+    void completeRecord() {
+        Check.P3_EVERY_ANSWER_GETS_A_REPLY.require(!awaitingReply, this::toString);
+        record.replyAbandoned = true;
+        if (record.newSession && record.promptReadAt == 0 && question.wasAgeLost()) {
+            // Without the question's age, a prompt would restart the player's timer.
+            record.elapsedUs = Integer.MAX_VALUE;
+        }
+        record.alsoPassed = record.answered && passSent;
+        long sentAt = question.record.sentAt;
+        record.promptDelayUs += player.link.sumStallMicros(
+                sentAt, record.displayedAt == 0 ? question.record.ruledAt : record.displayedAt);
+        record.uplinkDelayUs += player.link.sumStallMicros(record.inputAt, record.replyReadAt);
+        if (record.reply != null
+                && !record.newSession
+                && question.listFaults().isEmpty()
+                && player.hadOneConnection(sentAt - Fault.RECOVERY_MICROS, record.replyReadAt)) {
+            record.exactRoundTripUs = arrivedAt - record.promptReadAt;
+        }
+        if (record.status != null && hostOutcome != null) {
+            ServerMessage.Outcome outcome = RulingFrames.convertOutcome(hostOutcome);
+            Check.P1_RULING_NEVER_CHANGES.requireEqual(
+                    this,
+                    Arrays.asList(record.status, record.statusReason, record.rank, record.rankedUs),
+                    Arrays.asList(outcome.status(), outcome.reason(), outcome.rank(), outcome.reactionMicros()));
+        }
+    }
+
+    @Override
+    public String toString() {
+        return question + " player=" + player.id + " link=" + player.link.kind + " " + intent;
+    }
+
+    private void recordVerdict(long reactionMicros, String reason, long seenAt) {
+        if (reason == null) {
+            record.recordReceipt(reactionMicros, seenAt);
+        } else {
+            Check.P3_LATE_ONLY_AFTER_RULING.require(
+                    !reason.equals("late") || question.isRulingCommitted(), this::toString);
+            record.recordReply(reason, seenAt);
+        }
+    }
+
+    /** A pause of the server must not pass for link delay. */
+    private void checkEstimates(AnswerEvidence evidence) {
+        long maxRoundTripMicros =
+                2 * player.link.maxTransitMicros + (player.cheat == Cheat.NONE ? 0 : Cheat.HOLD_MICROS);
+        Check.P7_PAUSE_RAISES_NO_ESTIMATE.require(
+                evidence.probes().usualRoundTripMicros() <= maxRoundTripMicros + ESTIMATE_TOLERANCE_MICROS
+                        && (maxRoundTripMicros > PlayerLink.Kind.FIBER.maxRoundTripMicros
+                                || evidence.predictedDelayMillis() <= MAX_FIBER_PREDICTION_MILLIS),
+                () -> this + " maxRoundTripMicros=" + maxRoundTripMicros + " has " + evidence);
+    }
+}

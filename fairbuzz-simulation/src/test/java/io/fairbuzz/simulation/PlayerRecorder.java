@@ -1,0 +1,175 @@
+package io.fairbuzz.simulation;
+
+import io.fairbuzz.loadtest.history.Interruption;
+import io.fairbuzz.loadtest.history.PlayerRecord;
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records one player's frames and interruptions, over all their sessions. */
+final class PlayerRecorder {
+    /** An outage of the player's own ends when the service has had this long, without a fault, to hear the player. */
+    private static final long OUTAGE_RECOVERY_MICROS = 1_000_000;
+
+    final RoomRecorder room;
+    final String id;
+    final PlayerLink link;
+    final Cheat cheat;
+    final PlayerRecord record = new PlayerRecord();
+    final List<ClientSocket> sockets = new ArrayList<>();
+    boolean sessionWelcomed;
+    private final Simulator simulator;
+
+    /** The cause of the reconnection in progress, or null. */
+    private Interruption.Cause reconnectCause = Interruption.Cause.ABSENCE;
+
+    private long reconnectStartedAt;
+
+    /** A stall longer than {@code max_link_delay_ms} whose end the service may not know of, or null. */
+    private Interruption outage;
+
+    private boolean earlierJoinInFlight;
+    private long lastFrameWrittenAt;
+
+    PlayerRecorder(RoomRecorder room, String id) {
+        this.room = room;
+        this.id = id;
+        simulator = room.cluster.simulator;
+        link = new PlayerLink(simulator);
+        cheat = simulator.drawBoolean(0.85) ? Cheat.NONE : simulator.drawElement(List.of(Cheat.values()));
+        record.playerId = id;
+        record.link = link.kind.name();
+        room.history.players.add(record);
+    }
+
+    AnswerRecorder getAnswer(int question) {
+        return room.getQuestion(question).answers.get(id);
+    }
+
+    boolean isResponsive() {
+        return outage == null
+                && link.stalledUntil < simulator.getTime()
+                && sockets.stream().anyMatch(ClientSocket::isJoined);
+    }
+
+    boolean hadOneConnection(long fromAt, long toAt) {
+        return link.sumStallMicros(fromAt, toAt) == 0
+                && record.wasWelcomedBefore(fromAt + Fault.RECOVERY_MICROS)
+                && sockets.stream()
+                                .filter(socket -> socket.closedAt >= fromAt && socket.openedAt <= toAt)
+                                .count()
+                        == 1;
+    }
+
+    void recordConnect(ClientSocket socket) {
+        sockets.add(socket);
+        if (reconnectCause == null) {
+            recordDisconnect(Interruption.Cause.SERVICE);
+        }
+    }
+
+    /** Starts an interruption, which the next welcome ends. */
+    void recordDisconnect(Interruption.Cause cause) {
+        if (reconnectCause != Interruption.Cause.ABSENCE) {
+            endReconnection(simulator.getTime() - reconnectStartedAt);
+            reconnectCause = cause;
+            reconnectStartedAt = simulator.getTime();
+        }
+    }
+
+    void recordStall(Interruption stall) {
+        if (outage != null || stall.injectedUs() > room.history.maxLinkDelayUs) {
+            outage = Interruption.ofStall(
+                    outage == null ? stall.startAt() : outage.startAt(), stall.endAt(), Long.MAX_VALUE);
+        }
+    }
+
+    void recordSessionEnd() {
+        sessionWelcomed = false;
+        earlierJoinInFlight =
+                sockets.stream().anyMatch(socket -> socket.joinSent && socket.welcomedAt == Simulator.NEVER);
+        room.questions.forEach(question -> getAnswer(question.number).recordSessionEnd());
+    }
+
+    /** Sessions are ordered by the arrival of their joins, so only an earlier session's delayed join may evict one. */
+    void recordEviction(int closeCode) {
+        Check.P5_SEAT_IS_DURABLE.require(
+                closeCode == CloseCodes.REPLACED && earlierJoinInFlight,
+                () -> "the newest session of player=" + id + " was ended with closeCode=" + closeCode);
+        simulator.incrementCounter("player.evicted_by_delayed_join");
+    }
+
+    void recordSent(ClientMessage message) {
+        if (message instanceof ClientMessage.Pass(int question)) {
+            getAnswer(question).recordPass();
+        }
+    }
+
+    /** Records that {@code message} has reached a node's socket. */
+    void recordArrival(ClientMessage message, long delayMicros) {
+        if (message instanceof ClientMessage.Answer answer && !answer.stamp().equals(AnswerRecorder.FORGED_STAMP)) {
+            getAnswer(answer.question()).recordArrival(delayMicros);
+        }
+    }
+
+    void recordReceived(ClientSocket socket, ServerMessage message, long writtenAt, long delayMicros) {
+        long sinceAt = simulator.getTime() - OUTAGE_RECOVERY_MICROS;
+        if (outage != null
+                && sinceAt > outage.endAt()
+                && room.faults.stream().noneMatch(fault -> fault.overlapsInterval(sinceAt, simulator.getTime()))) {
+            endOutage();
+        }
+        switch (message) {
+            case ServerMessage.Welcome _ -> recordWelcome(socket);
+            case ServerMessage.Prompt prompt ->
+                getAnswer(prompt.question()).recordPrompt(prompt, writtenAt, delayMicros);
+            case ServerMessage.Receipt receipt ->
+                getAnswer(receipt.question()).recordReply(receipt.reactionMicros(), null, writtenAt);
+            case ServerMessage.Refusal refusal ->
+                getAnswer(refusal.question()).recordReply(0, refusal.reason(), writtenAt);
+            case ServerMessage.Cutoff cutoff ->
+                getAnswer(cutoff.question()).record.recordCutoff(cutoff.cutoffMicros());
+            case ServerMessage.Ruling ruling ->
+                getAnswer(ruling.question()).recordRuling(ruling, writtenAt, delayMicros);
+            default -> {}
+        }
+        if (!(message instanceof ServerMessage.Ping)) {
+            lastFrameWrittenAt = Math.max(lastFrameWrittenAt, writtenAt);
+        }
+    }
+
+    private void recordWelcome(ClientSocket socket) {
+        record.connectionCount++;
+        // The old connection lost its path to the primary before the client noticed.
+        record.interruptions.add(
+                new Interruption(Interruption.Cause.SERVICE, lastFrameWrittenAt, simulator.getTime(), 0, 0));
+        if (record.welcomeReadAt == 0) {
+            record.welcomeReadAt = simulator.getTime();
+        }
+        if (!sessionWelcomed) {
+            sessionWelcomed = true;
+            room.questions.forEach(question -> getAnswer(question.number).recordSessionWelcome());
+        }
+        endReconnection(socket.setupDelayMicros + link.sumStallMicros(reconnectStartedAt, simulator.getTime()));
+        if (outage != null && socket.openedAt >= outage.endAt()) {
+            endOutage();
+        }
+    }
+
+    private void endReconnection(long injectedMicros) {
+        if (reconnectCause != null) {
+            long rttMicros =
+                    link.kind.maxRoundTripMicros + link.sumStallMicros(reconnectStartedAt, simulator.getTime());
+            record.interruptions.add(new Interruption(
+                    reconnectCause, reconnectStartedAt, simulator.getTime(), injectedMicros, rttMicros));
+            reconnectCause = null;
+        }
+    }
+
+    private void endOutage() {
+        record.interruptions.add(Interruption.ofStall(outage.startAt(), simulator.getTime(), outage.injectedUs()));
+        outage = null;
+    }
+}

@@ -1,0 +1,126 @@
+package io.fairbuzz.simulation;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.loadtest.history.QuestionRecord;
+import io.fairbuzz.loadtest.workload.QuestionRules;
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.RankingEntry;
+import io.fairbuzz.protocol.host.Ruling;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Records what clients have seen of one question's ruling. */
+final class QuestionRecorder {
+    final RoomRecorder room;
+    final Simulator simulator;
+    final int number;
+    final QuestionSettings settings;
+    final QuestionRecord record = new QuestionRecord();
+    final Map<String, AnswerRecorder> answers = new LinkedHashMap<>();
+    private HostReply.RulingPage page;
+    private String digest;
+
+    QuestionRecorder(RoomRecorder room, int number, QuestionSettings settings) {
+        this.room = room;
+        this.number = number;
+        this.settings = settings;
+        simulator = room.cluster.simulator;
+        record.round = number;
+        record.sentAt = simulator.getTime();
+        room.history.questions.add(record);
+        for (PlayerRecorder player : room.players) {
+            answers.put(player.id, new AnswerRecorder(this, player, Intent.drawIntent(simulator, settings)));
+        }
+    }
+
+    HostRequest createRulingRequest() {
+        return new HostRequest.GetRuling(room.id, number, 0, Integer.MAX_VALUE, 0);
+    }
+
+    QuestionRules getRules() {
+        QuestionSettings.CloseAfter closeAfter = settings.closeAfter();
+        return new QuestionRules(
+                HostJson.MAPPER.createObjectNode(),
+                settings.answerWindowMicros(),
+                settings.minReactionMicros(),
+                settings.correctChoices(),
+                closeAfter == null
+                        ? null
+                        : new QuestionRules.CloseAfter(closeAfter.answerCount(), closeAfter.trailingMicros()),
+                Set.copyOf(settings.excludedPlayers()));
+    }
+
+    /** Returns the faults that may have affected this question. */
+    List<Fault> listFaults() {
+        return room.faults.stream()
+                .filter(fault -> fault.overlapsInterval(record.sentAt - Fault.RECOVERY_MICROS, record.ruledAt))
+                .toList();
+    }
+
+    /** Returns whether every replica's process has ended at some time during the question. */
+    boolean wasAgeLost() {
+        return room.cluster.membersByShard.get(room.shard).stream()
+                .allMatch(node ->
+                        node.startTimes.stream().anyMatch(time -> time > record.sentAt && time < record.ruledAt));
+    }
+
+    boolean isRulingCommitted() {
+        return room.cluster.logMonitor.getLastRuledQuestion(room.id) >= number;
+    }
+
+    boolean wasRulingSeenBefore(long time) {
+        return record.ruledAt != 0 && record.ruledAt < time;
+    }
+
+    void recordDigest(String seenDigest) {
+        digest = Check.P1_RULING_NEVER_CHANGES.requireUnchanged(this, digest, seenDigest);
+        Check.P1_RULING_IS_COMMITTED_BEFORE_SHOWN.require(isRulingCommitted(), this::toString);
+        if (record.ruledAt == 0) {
+            record.ruledAt = simulator.getTime();
+        }
+    }
+
+    void recordPage(HostReply.RulingPage seenPage) {
+        recordDigest(seenPage.summary().digest());
+        page = Check.P1_RULING_NEVER_CHANGES.requireUnchanged(this, page, seenPage);
+    }
+
+    /** Adds what is known only at the end of the run. */
+    void completeRecord() {
+        RulingSummary summary = page.summary();
+        List<RankingEntry> ranking = page.entries().stream()
+                .map(entry -> new RankingEntry(
+                        entry.rank(),
+                        entry.playerId(),
+                        entry.reactionMicros(),
+                        entry.choice(),
+                        entry.correct(),
+                        entry.flags()))
+                .toList();
+        record.ruling = new Ruling(
+                summary.roomId(),
+                summary.question(),
+                summary.cutoffMicros(),
+                summary.winner(),
+                summary.rankedCount(),
+                digest,
+                summary.winnerVerified(),
+                RulingFrames.formatName(summary.closeReason()),
+                ranking);
+        answers.values().forEach(AnswerRecorder::completeRecord);
+        Check.P3_ROUND_TRIP_IS_BOUNDED.require(
+                listFaults().size() > 1
+                        || ranking.stream().noneMatch(entry -> entry.flags().contains("unverified_round_trip")),
+                () -> this + " has an unverified round trip after only " + listFaults());
+    }
+
+    @Override
+    public String toString() {
+        return "room=" + room.id + " question=" + number;
+    }
+}
