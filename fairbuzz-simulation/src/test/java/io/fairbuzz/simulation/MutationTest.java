@@ -1,0 +1,139 @@
+package io.fairbuzz.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Shows that the checks can fail: each mutation of the core must violate one, on seeds that {@link SimulationTest} passes. */
+@Tag("slow")
+class MutationTest {
+    private static final Path CORE_DIRECTORY = Path.of("../fairbuzz-core/src/main/java/io/fairbuzz/core");
+    private static final String CLASS_PATH = System.getProperty("java.class.path");
+    private static final int MAX_SEED_COUNT = 200;
+
+    enum Mutation {
+        REPLY_BEFORE_COMMIT("primary/CommitPipeline.java", "if (isIdle()) {", "if (true) {", "HISTORY|P3_"),
+        PUBLISH_BEFORE_COMMIT(
+                "primary/PrimaryRoom.java",
+                "stepTimer.scheduleNoLaterThan(driver.runStep(now));",
+                """
+    $0 if (driver.getProposedRanking() != null) {
+        closedQuestions.publishRuling(driver.getProposedRanking(), driver.round.getCommitted().getSettings(),
+                roster.listMembers()).runStep(Integer.MAX_VALUE);
+    }""",
+                "P1_RULING_IS_COMMITTED_BEFORE_SHOWN"),
+        ACCEPT_CONFLICTING_RETRY(
+                "primary/RoundDriver.java", "bound.judgeRetry(message.answer())", "null", "inconsistent_reply"),
+        SKIP_RECOVERY_RULE(
+                "recovery/RecoveryRule.java",
+                "public boolean canSupportCandidate(",
+                "$0 LogPosition any) { return true; } boolean applyRule(",
+                "P1_"),
+        SKIP_RECONNECT_WAIT("presence/Presence.java", "waiting = micros > 0;", "", "eligible_refused"),
+        NEVER_STOP_THE_CLOCK(
+                "timing/PathClock.java",
+                "public void recordDisturbance(long since, long now) {",
+                "$0 if (true) return;",
+                "eligible_refused"),
+        SKIP_UPPER_BOUND(
+                "timing/ReactionBounds.java",
+                "return RefusalReason.EXCEEDS_ROUND_TRIP;",
+                "",
+                "impossible_time_accepted"),
+        NEVER_FLAG(
+                "timing/DelayFlags.java",
+                "return unexplainedMicros >",
+                "return false && unexplainedMicros >",
+                "unflagged_understatement"),
+        ALWAYS_VERIFY(
+                "timing/DelayFlags.java",
+                "return roundTripMicros !=",
+                "return true || roundTripMicros !=",
+                "wrongly_verified_winner");
+
+        final String file;
+        final String original;
+
+        /** {@code $0} stands for {@link #original}. */
+        final String replacement;
+
+        final String expectedViolationPattern;
+
+        Mutation(String file, String original, String replacement, String expectedViolationPattern) {
+            this.file = file;
+            this.original = original;
+            this.replacement = replacement;
+            this.expectedViolationPattern = expectedViolationPattern;
+        }
+    }
+
+    @TempDir
+    Path classDirectory;
+
+    @ParameterizedTest
+    @EnumSource
+    void mutationViolatesItsPromise(Mutation mutation) throws IOException, ReflectiveOperationException {
+        compileMutation(mutation);
+        Pattern expectedViolation = Pattern.compile(mutation.expectedViolationPattern);
+        try (URLClassLoader loader = createClassLoader()) {
+            Method runSeed = loader.loadClass(Simulation.class.getName())
+                    .getDeclaredMethod("runSeed", long.class, boolean.class);
+            runSeed.setAccessible(true);
+            long seed = 0;
+            while (seed < MAX_SEED_COUNT
+                    && !expectedViolation
+                            .matcher(runSeed.invoke(null, seed, false).toString())
+                            .find()) {
+                seed++;
+            }
+            assertThat(seed)
+                    .as("the first seed that violates %s", expectedViolation)
+                    .isLessThan(MAX_SEED_COUNT);
+            System.out.println(mutation + " fails at seed " + seed);
+        }
+    }
+
+    private void compileMutation(Mutation mutation) throws IOException {
+        Path sourceFile = CORE_DIRECTORY.resolve(mutation.file);
+        String source = Files.readString(sourceFile);
+        assertThat(source).containsOnlyOnce(mutation.original);
+        Path mutatedFile = Files.writeString(
+                classDirectory.resolve(sourceFile.getFileName()),
+                source.replace(mutation.original, mutation.replacement.replace("$0", mutation.original)));
+        int exitCode = ToolProvider.getSystemJavaCompiler()
+                .run(
+                        null,
+                        null,
+                        null,
+                        "-proc:none",
+                        "-cp",
+                        CLASS_PATH,
+                        "-d",
+                        classDirectory.toString(),
+                        mutatedFile.toString());
+        assertThat(exitCode).as("the exit code of javac").isZero();
+    }
+
+    /** Returns a loader of all classes in which the mutated ones take precedence. */
+    private URLClassLoader createClassLoader() throws IOException {
+        List<URL> urls = new ArrayList<>(List.of(classDirectory.toUri().toURL()));
+        for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
+            urls.add(Path.of(entry).toUri().toURL());
+        }
+        return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+    }
+}
