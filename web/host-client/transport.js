@@ -1,9 +1,12 @@
 import { HostApiError } from './errors.js';
+import { Semaphore } from './semaphore.js';
 import { runWithTimeout, sleep } from './timers.js';
 
 const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 1000;
 const MAX_TIMEOUT_MS = 86_400_000;
+/** `fetch` opens a connection for each concurrent request. Long polls are exempt, so that they block nothing. */
+const MAX_CONCURRENT_REQUEST_COUNT = 256;
 /** Status 0 stands for no response. 502 and 504 come from a proxy. */
 export const RETRYABLE_STATUSES = [0, 429, 502, 503, 504];
 
@@ -30,6 +33,7 @@ export class RetryingTransport {
   #apiKey;
   #attemptTimeoutMs;
   #fetch;
+  #semaphore = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
 
   /** @param {HostClientOptions} options */
   constructor({ urls, apiKey, timeoutMs = 30_000, attemptTimeoutMs = 4000, fetch = globalThis.fetch }) {
@@ -65,10 +69,20 @@ export class RetryingTransport {
     let { url } = this;
     /** @type {HostApiError | undefined} */
     let lastError;
-    for (let attemptCount = 1; ; attemptCount++) {
+    const sendAttempt = async () => {
+      if (!lastError) url = this.url; // Another request may have failed over while this one was queued.
       const attemptTimeoutMs = Math.min(this.#attemptTimeoutMs + waitMs, deadlineMs - performance.now());
+      if (attemptTimeoutMs <= 0) {
+        const detail = `timeoutMs=${timeoutMs} passed while earlier requests were pending`;
+        throw lastError ?? new HostApiError(`${method} ${path}`, { status: 0, code: 'unreachable', detail });
+      }
       const result = await runWithTimeout(attemptTimeoutMs, signal, (timeout) => this.#sendOnce(url, request, timeout));
       signal?.throwIfAborted();
+      if ('error' in result && RETRYABLE_STATUSES.includes(result.error.status)) url = this.#skipUrl(url);
+      return result;
+    };
+    for (let attemptCount = 1; ; attemptCount++) {
+      const result = await (waitMs > 0 ? sendAttempt() : this.#semaphore.runWithPermit(sendAttempt));
       if (!('error' in result)) {
         if (this.#urls.includes(url)) this.url = url;
         return result;
@@ -77,14 +91,21 @@ export class RetryingTransport {
       // A node's problem document explains more than another node's silence.
       if (result.error.status !== 0 || !lastError?.status) lastError = result.error;
 
-      const nextUrl = this.#urls[(this.#urls.indexOf(url) + 1) % this.#urls.length];
-      if (this.url === url) this.url = nextUrl;
-      url = nextUrl;
       const passCount = attemptCount / this.#urls.length;
       const delayMs = Number.isInteger(passCount) ? Math.max(result.retryAfterMs, computeBackoffMs(passCount)) : 0;
       if (performance.now() + delayMs >= deadlineMs - 1) throw lastError;
       if (delayMs > 0) await sleep(delayMs, signal);
     }
+  }
+
+  /**
+   * Returns the URL after `failedUrl`, and directs new requests to it if they would go to `failedUrl`.
+   * @param {string} failedUrl
+   */
+  #skipUrl(failedUrl) {
+    const nextUrl = this.#urls[(this.#urls.indexOf(failedUrl) + 1) % this.#urls.length];
+    if (this.url === failedUrl) this.url = nextUrl;
+    return nextUrl;
   }
 
   /**

@@ -284,8 +284,7 @@ export class ConnectionPool {
   #handleClose(connection, code, reason) {
     if (!this.#connections.includes(connection)) return;
     this.#removeConnection(connection);
-    const isTokenRenewed = reason === 'token_expired' && connection.token !== this.#listener.createJoin().token;
-    if (code === CLOSE_CODE_UNAUTHORIZED && !isTokenRenewed) {
+    if (code === CLOSE_CODE_UNAUTHORIZED) {
       this.closeReason = reason;
       this.stop(REMOVAL_REASONS.includes(reason) ? 'removed' : 'unauthorized');
     }

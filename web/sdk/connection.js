@@ -21,8 +21,6 @@ export class Connection {
   isWelcomed = false;
   /** Whether the server has asked the session to join another node. */
   isMoving = false;
-  /** The token of this connection's `join`. */
-  token = '';
   lastFrameAtMs = -Infinity;
   #maxFrameGapMs = INITIAL_FRAME_GAP_MS;
   /** @type {WebSocket | undefined} */
@@ -56,7 +54,6 @@ export class Connection {
   send(message) {
     if (this.#socket?.readyState !== WebSocket.OPEN) return;
     this.#socket.send(JSON.stringify(message));
-    if (message.type === 'join') this.token = message.token;
     if (message.type === 'answer') {
       this.overdueAtMs = Math.min(this.overdueAtMs, performance.now() + ANSWER_REPLY_TIMEOUT_MS + OVERDUE_MARGIN_MS);
     }

@@ -112,3 +112,13 @@ test('splits a bulk opening, and retries only the rooms that were unavailable', 
   assert.deepEqual(results, expectedResults);
   assert.deepEqual(node.requests.map((request) => request.body.rooms.length).sort(), [1, 1000, 500]);
 });
+
+test('queues requests beyond 256, and sends the queued ones to the node that works', async (context) => {
+  const nodes = await Promise.all([
+    startFakeNode(context, () => 'reset'),
+    startFakeNode(context, () => ({ status: 204 })),
+  ]);
+  const host = createHost(nodes, { attemptTimeoutMs: 30_000 });
+  await Promise.all(Array.from({ length: 600 }, () => host.closeRoom('r1')));
+  assert.deepEqual([nodes[0].requests.length, nodes[1].requests.length], [256, 600]);
+});

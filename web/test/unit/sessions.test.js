@@ -51,16 +51,6 @@ for (const [reason, expectedState] of [
   });
 }
 
-test('joins again with the renewed token when the first one expires', (context) => {
-  const browser = new FakeBrowser(context);
-  const { player, socket } = browser.joinPlayer();
-  player.setToken('renewed');
-  socket.closeFromServer(4001, 'token_expired');
-  browser.advanceTime(100);
-  assert.equal(browser.getLastSocket().acceptJoin().getSent('join')[0].token, 'renewed');
-  assert.equal(player.state, 'connected');
-});
-
 test('emits a judgement only if its judgement_count is the highest of its question', (context) => {
   const { socket, events } = new FakeBrowser(context).joinPlayer();
   for (const key of ['1:2', '1:1', '2:1', '1:2', '1:3']) {
