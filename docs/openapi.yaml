@@ -221,6 +221,31 @@ paths:
           description: The current outcome.
           content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}/certificate:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+    get:
+      operationId: getCertificate
+      summary: Read the signed digest, body, judgements and winner
+      responses:
+        "200":
+          description: The certificate of the current outcome.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignedCertificate"}}}
+        "202":
+          description: The question is still collecting answers.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignedCertificate"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /.well-known/jwks.json:
+    get:
+      operationId: getSigningKeys
+      summary: Read the public keys that verify certificates
+      security: []
+      responses:
+        "200":
+          description: A JWK Set. The first key signs.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SigningKeySet"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/rooms/{room_id}/questions/{question}/answers:
     parameters:
       - $ref: "#/components/parameters/RoomId"
@@ -683,6 +708,27 @@ components:
         winner: {type: [string, "null"]}
         winner_flags: {$ref: "#/components/schemas/Flags"}
         winner_verified: {type: boolean}
+    SignedCertificate:
+      type: object
+      properties:
+        certificate: {type: string, description: "A compact JWS; present with status 200."}
+        status: {type: string, description: "`collecting`; present with status 202."}
+    SigningKeySet:
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/PublicSigningKey"}}
+    PublicSigningKey:
+      type: object
+      description: An Ed25519 public key (RFC 8037).
+      required: [kty, crv, x, kid, alg, use]
+      properties:
+        kty: {type: string}
+        crv: {type: string}
+        x: {type: string}
+        kid: {type: string}
+        alg: {type: string}
+        use: {type: string}
     Outcome:
       type: object
       required: [room_id, question, digest, close_reason, ranked_count, voided, winner, winner_flags, winner_verified, judgements]

@@ -47,7 +47,7 @@ abstract class QuizFixture {
 
     @BeforeAll
     void startCluster(@TempDir Path directory) throws Exception {
-        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3)
+        cluster = LocalCluster.start(createOptions(directory)
                 .withBasePort(Integer.getInteger("fairbuzz.basePort", LocalClusterOptions.ANY_FREE_PORTS))
                 .withNodeSettings(_ -> getNodeSettings()));
         manifest = cluster.getManifest();
@@ -68,6 +68,10 @@ abstract class QuizFixture {
         httpClient.shutdownNow();
         host.close();
         cluster.close();
+    }
+
+    LocalClusterOptions createOptions(Path directory) {
+        return LocalClusterOptions.of(directory, 3);
     }
 
     ScriptedConnection joinRoom(String playerId, int endpointIndex) throws Exception {

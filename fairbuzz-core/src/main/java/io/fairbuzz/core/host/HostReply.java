@@ -52,7 +52,9 @@ public sealed interface HostReply extends Encodable {
         QUESTION_OPEN,
         /** The player had no part in the question. */
         PLAYER_NOT_FOUND,
-        TOO_MANY_JUDGEMENTS
+        TOO_MANY_JUDGEMENTS,
+        /** The open questions fill their share of the heap. A retry is safe. */
+        QUESTION_MEMORY_FULL
     }
 
     /**

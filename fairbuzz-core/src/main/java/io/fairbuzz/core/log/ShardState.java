@@ -33,6 +33,7 @@ public final class ShardState {
 
     private int seatCount;
     private int openQuestionCount;
+    private long openQuestionBytes;
 
     /** Resumes from the last {@link #saveLiveState}, after which the store must not have been written. */
     public ShardState(Archive archive) {
@@ -158,6 +159,10 @@ public final class ShardState {
         return openQuestionCount;
     }
 
+    public long getOpenQuestionBytes() {
+        return openQuestionBytes;
+    }
+
     public Archive getArchive() {
         return archive;
     }
@@ -216,7 +221,10 @@ public final class ShardState {
 
     private void countRoom(Room room, int sign) {
         seatCount += sign * room.seats.size();
-        openQuestionCount += room.openQuestion == null ? 0 : sign;
+        if (room.openQuestion != null) {
+            openQuestionCount += sign;
+            openQuestionBytes += sign * room.openQuestion.getSettings().estimateHeapBytes();
+        }
     }
 
     private boolean seatPlayer(Room room, LogRecord.SeatPlayer record) {

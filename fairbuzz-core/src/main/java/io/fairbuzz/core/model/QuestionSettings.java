@@ -33,6 +33,13 @@ public record QuestionSettings(
         }
     }
 
+    /** Returns about the most heap that a replica needs for these settings, as if each list element had its maximum size. */
+    public long estimateHeapBytes() {
+        return 2L * promptJson.length()
+                + 250L * (correctChoices == null ? 0 : correctChoices.size())
+                + 120L * excludedPlayers.size();
+    }
+
     public static QuestionSettings read(BinaryReader reader) {
         return new QuestionSettings(
                 reader.readString(),

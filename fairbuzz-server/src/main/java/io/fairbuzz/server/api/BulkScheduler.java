@@ -1,5 +1,6 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.server.memory.RatePacer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -7,23 +8,28 @@ import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
  * Starts few bulk operations at a time, so that no queue that they share with a round (store reads, node connections,
- * workers) holds more than a few of them. Waiting operations are served round-robin by key. Thread-safe.
+ * workers) holds more than a few of them, and paces their allocation.
+ * Waiting operations are served round-robin by key. Thread-safe.
  */
 final class BulkScheduler {
-    static final int MAX_RUNNING_COUNT = 3;
-    static final int MAX_WAITING_COUNT = 2_000;
-
+    private final int maxRunningCount;
+    private final int maxWaitingCount;
     private final Executor workers;
+    private final RatePacer allocationPacer;
     private final SequencedMap<String, Queue<Runnable>> waitingByKey = new LinkedHashMap<>();
     private int waitingCount;
     private int runningCount;
 
     /** {@code workers} must start tasks in order, and reject none while the node runs. */
-    BulkScheduler(Executor workers) {
+    BulkScheduler(Executor workers, int maxRunningCount, int maxWaitingCount, long allocationBytesPerSecond) {
+        this.maxRunningCount = maxRunningCount;
+        this.maxWaitingCount = maxWaitingCount;
+        this.allocationPacer = new RatePacer(allocationBytesPerSecond);
         this.workers = workers;
     }
 
@@ -31,16 +37,19 @@ final class BulkScheduler {
      * An operation counts as running until the worker tasks that its result triggers have started. Cancelling the result
      * skips an operation that still waits.
      */
-    <T> CompletableFuture<T> submitOperation(String key, Supplier<CompletableFuture<T>> operation) {
+    <T> CompletableFuture<T> submitOperation(
+            String key, long allocatedBytes, Supplier<CompletableFuture<T>> operation) {
         CompletableFuture<T> result = new CompletableFuture<>();
         synchronized (this) {
-            if (waitingCount == MAX_WAITING_COUNT) {
+            if (waitingCount == maxWaitingCount) {
                 return CompletableFuture.failedFuture(new ApiException(
-                        ErrorCode.OVERLOADED, "this node already has " + MAX_WAITING_COUNT + " large requests queued"));
+                        ErrorCode.OVERLOADED, "this node already has " + maxWaitingCount + " such requests queued"));
             }
             waitingCount++;
-            waitingByKey.computeIfAbsent(key, _ -> new ArrayDeque<>()).add(() -> runOperation(operation, result));
-            if (runningCount < MAX_RUNNING_COUNT) {
+            waitingByKey
+                    .computeIfAbsent(key, _ -> new ArrayDeque<>())
+                    .add(() -> runOperation(allocatedBytes, operation, result));
+            if (runningCount < maxRunningCount) {
                 runningCount++;
                 workers.execute(this::startNextOperation);
             }
@@ -48,9 +57,14 @@ final class BulkScheduler {
         return result;
     }
 
-    private <T> void runOperation(Supplier<CompletableFuture<T>> operation, CompletableFuture<T> result) {
+    private <T> void runOperation(
+            long allocatedBytes, Supplier<CompletableFuture<T>> operation, CompletableFuture<T> result) {
+        long delayNanos = result.isDone() ? 0 : allocationPacer.reserveBytes(allocatedBytes, System.nanoTime());
+        Executor executor = delayNanos == 0
+                ? Runnable::run
+                : CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, workers);
         CompletableFuture.completedFuture(operation)
-                .thenCompose(_ -> result.isDone() ? result : operation.get())
+                .thenComposeAsync(_ -> result.isDone() ? result : operation.get(), executor)
                 .whenComplete((value, failure) -> {
                     if (failure == null) {
                         result.complete(value);

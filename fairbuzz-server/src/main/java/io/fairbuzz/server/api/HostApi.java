@@ -5,6 +5,7 @@ import io.fairbuzz.server.cluster.ClusterAdmin;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
+import io.fairbuzz.server.memory.RatePacer;
 import io.fairbuzz.server.shard.ShardClient;
 import io.fairbuzz.server.transport.NodeTransport;
 import io.micrometer.core.instrument.Gauge;
@@ -24,9 +25,11 @@ import java.util.function.BooleanSupplier;
 /** Everything that a node serves over HTTP, apart from the players' WebSocket. */
 public final class HostApi implements AutoCloseable {
     private static final int IDLE_TIMEOUT_SECONDS = 75;
+    private static final long UPLOAD_BYTES_PER_SECOND = 128L << 20;
     private static final int MAX_WORKER_COUNT = 4;
 
     private final ExecutorService workers;
+    private final RatePacer uploadPacer = new RatePacer(UPLOAD_BYTES_PER_SECOND);
     private final List<Route> routes = new ArrayList<>();
     private final HttpConnection.Services connectionServices;
 
@@ -72,14 +75,17 @@ public final class HostApi implements AutoCloseable {
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().name("api-worker-", 0).daemon().factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
-        BulkScheduler bulkScheduler = new BulkScheduler(workers);
-        ShardCalls shards = new ShardCalls(new SchedulingShardClient(shardClient, bulkScheduler), cluster, admin);
+        BulkScheduler bulkScheduler = new BulkScheduler(workers, 3, 1_000, limits.bulkAllocationBytesPerSecond());
+        BulkScheduler questionScheduler = new BulkScheduler(workers, 16, 10_000, Long.MAX_VALUE);
+        ShardCalls shards = new ShardCalls(
+                new SchedulingShardClient(shardClient, bulkScheduler, questionScheduler), cluster, admin);
         routes.addAll(new QuestionRoutes(shards, workers).getRoutes());
         routes.addAll(
                 new RoomRoutes(shards, cluster, new RoomPlacer(cluster, transport), defaultRetentionSeconds, workers)
                         .getRoutes());
         routes.addAll(new PlayerRoutes(shards, cluster, security, workers).getRoutes());
         routes.addAll(new JudgementRoutes(shards, workers).getRoutes());
+        routes.addAll(new CertificateRoutes(shards, security, workers).getRoutes());
         routes.addAll(new BulkOpeningRoutes(shards, workers).getRoutes());
         routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
         routes.addAll(new OperatorRoutes(transport.getLocalNodeId(), admin, registry, isReady, workers).getRoutes());
@@ -104,6 +110,7 @@ public final class HostApi implements AutoCloseable {
         pipeline.addLast(
                 new FlushConsolidationHandler(FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
                 new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
+                new ReadThrottle(uploadPacer),
                 new HttpConnection(connectionServices));
     }
 

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * out of order. The body of a rejected request is read and discarded, because closing a socket with unread data resets
  * it, and the client would lose the problem document.
  *
- * <p>While the socket is full, nothing is read or written. Unsent responses are charged to a node-wide budget. At the
+ * <p>While the socket is full, nothing is written. Unsent responses are charged to a node-wide budget. At the
  * first valid API key, its {@link Access} is fired through the pipeline as a user event.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
@@ -108,7 +108,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        context.channel().config().setAutoRead(context.channel().isWritable());
         // This event can occur inside a write.
         context.executor().execute(() -> writeResponses(context));
     }

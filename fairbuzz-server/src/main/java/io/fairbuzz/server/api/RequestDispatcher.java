@@ -34,6 +34,8 @@ final class RequestDispatcher {
     /** A larger body is parsed on a worker thread, because the event loop also timestamps players' answers. */
     private static final int MAX_INLINE_BODY_BYTES = 4_096;
 
+    private static final long ALLOCATION_PER_BODY_BYTE = 30;
+
     private record TimerKey(Route route, int status) {}
 
     private record RequestClass(String name, int limit, AtomicInteger activeCount) {}
@@ -121,6 +123,7 @@ final class RequestDispatcher {
             return bulkScheduler
                     .submitOperation(
                             request.pathParameters().getOrDefault("room_id", ""),
+                            request.body().length * ALLOCATION_PER_BODY_BYTE,
                             () -> CompletableFuture.completedFuture(handler.get()))
                     .thenCompose(Function.identity());
         }

@@ -24,10 +24,12 @@ final class RulingEncoder {
                     JsonWriteFeature.ESCAPE_NON_ASCII)
             .build();
 
+    private static final int TYPICAL_ENTRY_BYTES = 128;
+
     private RulingEncoder() {}
 
     static byte[] encodePage(RulingSummary summary, List<RankingEntry> entries) {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        ByteArrayOutputStream output = new ByteArrayOutputStream(TYPICAL_ENTRY_BYTES * (entries.size() + 2));
         try (JsonGenerator json = FACTORY.createGenerator(output)) {
             json.writeStartObject();
             json.writeStringField("room_id", summary.roomId());

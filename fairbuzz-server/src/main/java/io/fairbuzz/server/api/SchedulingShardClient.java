@@ -2,7 +2,6 @@ package io.fairbuzz.server.api;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.server.shard.ShardClient;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -16,32 +15,48 @@ final class SchedulingShardClient implements ShardClient {
     /** A request for more entries or tokens is bulk work. */
     static final int MAX_SMALL_ITEM_COUNT = 256;
 
+    /** The approximate garbage of reading and encoding one entry. */
+    private static final long ALLOCATION_PER_ITEM = 1_024;
+
+    /** An answer with its evidence or a token costs about as much as this many ranking entries. */
+    private static final int LARGE_ITEM_WEIGHT = 4;
+
+    private static final int BACKUP_PAGE_WEIGHT = 1_024;
+
     private final ShardClient client;
     private final BulkScheduler scheduler;
+    private final BulkScheduler questionScheduler;
 
-    SchedulingShardClient(ShardClient client, BulkScheduler scheduler) {
+    SchedulingShardClient(ShardClient client, BulkScheduler scheduler, BulkScheduler questionScheduler) {
         this.client = client;
         this.scheduler = scheduler;
+        this.questionScheduler = questionScheduler;
     }
 
     @Override
     public CompletableFuture<HostReply> sendRequest(int shard, HostRequest request) {
         Cancellation cancellation = Cancellation.getCurrent();
+        Supplier<CompletableFuture<HostReply>> send = () -> client.sendRequest(shard, request);
         return switch (request) {
             case HostRequest.GetRuling read -> readRuling(read, page -> client.sendRequest(shard, page), cancellation);
             case HostRequest.GetFeed read -> readFeed(shard, read, cancellation);
-            case HostRequest.ListAnswers list
-            when list.limit() > MAX_SMALL_ITEM_COUNT ->
-                scheduleRead(list.roomId(), () -> client.sendRequest(shard, request), cancellation);
+            case HostRequest.ListAnswers list ->
+                scheduleRead(list.roomId(), list.limit() * LARGE_ITEM_WEIGHT, send, cancellation);
+            case HostRequest.ListQuestions list -> readQuestions(list.roomId(), send, cancellation);
+            case HostRequest.GetQuestion read -> readQuestions(read.roomId(), send, cancellation);
+            case HostRequest.ListPlayers list -> scheduleRead(list.roomId(), list.limit(), send, cancellation);
+            case HostRequest.ListRooms list -> scheduleRead(Integer.toString(shard), list.limit(), send, cancellation);
             case HostRequest.ExportValues _ ->
-                scheduleRead(Integer.toString(shard), () -> client.sendRequest(shard, request), cancellation);
+                scheduleRead(Integer.toString(shard), BACKUP_PAGE_WEIGHT, send, cancellation);
             // The bulk work is the signing, which follows the reply.
             case HostRequest.ReserveTokens tokens
             when tokens.tokenCount() > MAX_SMALL_ITEM_COUNT ->
-                client.sendRequest(shard, request)
+                send.get()
                         .thenCompose(reply -> scheduler.submitOperation(
-                                tokens.roomId(), () -> CompletableFuture.completedFuture(reply)));
-            default -> client.sendRequest(shard, request);
+                                tokens.roomId(),
+                                ALLOCATION_PER_ITEM * LARGE_ITEM_WEIGHT * tokens.tokenCount(),
+                                () -> CompletableFuture.completedFuture(reply)));
+            default -> send.get();
         };
     }
 
@@ -61,12 +76,16 @@ final class SchedulingShardClient implements ShardClient {
                 .thenCompose(reply -> reply instanceof HostReply.RulingPage page
                                 && shortLimit
                                         < Math.min(read.limit(), page.summary().rankedCount() - read.offset())
-                        ? scheduleRead(read.roomId(), () -> reader.apply(read), cancellation)
+                        ? scheduleRead(
+                                read.roomId(),
+                                Math.min(read.limit(), page.summary().rankedCount()),
+                                () -> reader.apply(read),
+                                cancellation)
                         : CompletableFuture.completedFuture(reply));
     }
 
     private CompletableFuture<HostReply> readFeed(int shard, HostRequest.GetFeed read, Cancellation cancellation) {
-        int shortLimit = Math.min(read.limit(), HostLimits.DEFAULT_FEED_PAGE_SIZE);
+        int shortLimit = Math.min(read.limit(), MAX_SMALL_ITEM_COUNT);
         return cancellation
                 .registerFuture(client.sendRequest(
                         shard,
@@ -74,12 +93,24 @@ final class SchedulingShardClient implements ShardClient {
                 .thenCompose(reply -> reply instanceof HostReply.FeedPage page
                                 && shortLimit < read.limit()
                                 && page.cursor() - read.after() >= shortLimit
-                        ? scheduleRead(Integer.toString(shard), () -> client.sendRequest(shard, read), cancellation)
+                        ? scheduleRead(
+                                Integer.toString(shard),
+                                read.limit(),
+                                () -> client.sendRequest(shard, read),
+                                cancellation)
                         : CompletableFuture.completedFuture(reply));
     }
 
+    /** A stored body may have 1 MiB and has no short form, so these reads are limited by their count. */
+    private CompletableFuture<HostReply> readQuestions(
+            String roomId, Supplier<CompletableFuture<HostReply>> read, Cancellation cancellation) {
+        return cancellation.registerFuture(questionScheduler.submitOperation(roomId, 0, read));
+    }
+
     private CompletableFuture<HostReply> scheduleRead(
-            String key, Supplier<CompletableFuture<HostReply>> read, Cancellation cancellation) {
-        return cancellation.registerFuture(scheduler.submitOperation(key, read));
+            String key, int itemCount, Supplier<CompletableFuture<HostReply>> read, Cancellation cancellation) {
+        return itemCount <= MAX_SMALL_ITEM_COUNT
+                ? read.get()
+                : cancellation.registerFuture(scheduler.submitOperation(key, itemCount * ALLOCATION_PER_ITEM, read));
     }
 }

@@ -154,6 +154,11 @@ final class ShardCalls {
                 new ApiException(
                         ErrorCode.UNAVAILABLE,
                         "no primary of " + subject + " is reachable; the request is safe to retry");
+            case QUESTION_MEMORY_FULL ->
+                new ApiException(
+                        ErrorCode.OVERLOADED,
+                        "the open questions in the shard of " + subject
+                                + " would exceed its share of the heap; retry after rulings, or shorten prompt, correct_choices or excluded_players");
             case OVERLOADED ->
                 new ApiException(
                         ErrorCode.OVERLOADED,

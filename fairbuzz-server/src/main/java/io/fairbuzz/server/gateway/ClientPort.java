@@ -45,6 +45,7 @@ public final class ClientPort implements AutoCloseable {
                                 .mapToDouble(driver -> (double) driver.getPausedMicros())
                                 .sum(),
                         TimeUnit.MICROSECONDS)
+                .description("Pauses of the client event loops")
                 .register(options.meterRegistry());
         return new ClientPort(drivers, server);
     }

@@ -8,20 +8,23 @@ package io.fairbuzz.server.memory;
  * @param hostResponseBytes unsent responses to connections that have shown an API key
  * @param requestBodyBytes bodies of unanswered requests; their decoded forms take about 3 times as much again
  * @param openQuestionBytes settings of the open questions of all replicas
+ * @param bulkAllocationBytesPerSecond garbage of bulk work; more outruns the collector, which then stalls every thread
  */
 public record MemoryLimits(
         long anonymousInputBytes,
         long anonymousResponseBytes,
         long hostResponseBytes,
         long requestBodyBytes,
-        long openQuestionBytes) {
+        long openQuestionBytes,
+        long bulkAllocationBytesPerSecond) {
     public static final MemoryLimits DEFAULT = fromHeapSize(Runtime.getRuntime().maxMemory());
 
     /** Above the size of a question that has the largest prompt and short lists. */
     public static final int LARGE_ITEM_BYTES = 48 * 1024;
 
-    public static MemoryLimits fromHeapSize(long heapBytes) {
-        return new MemoryLimits(heapBytes / 32, heapBytes / 16, heapBytes / 8, heapBytes / 16, heapBytes / 4);
+    private static MemoryLimits fromHeapSize(long heapBytes) {
+        return new MemoryLimits(
+                heapBytes / 32, heapBytes / 16, heapBytes / 8, heapBytes / 16, heapBytes / 4, heapBytes / 4);
     }
 
     /** Returns how much of {@code limitBytes} may be in use once an item is added: large items leave half to small ones. */

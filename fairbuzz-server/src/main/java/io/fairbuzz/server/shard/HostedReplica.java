@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one {@link ShardReplica} to its thread, log, store and network. */
@@ -31,12 +32,14 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
             ReplicationService replication,
             LinkRouter router,
             ShardMetrics metrics,
-            BooleanSupplier acceptingPlayers) {}
+            BooleanSupplier acceptingPlayers,
+            LongSupplier openQuestionLimitBytes) {}
 
     final ShardThread thread;
     final Archive archive;
     final RocksStore store;
     final boolean readOnly;
+    final OpenQuestionBudget questionBudget;
     final LongPolls longPolls = new LongPolls();
 
     private final int shard;
@@ -53,6 +56,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
         this.shard = shard;
         this.readOnly = readOnly;
         this.services = services;
+        this.questionBudget = new OpenQuestionBudget(services.openQuestionLimitBytes());
         this.store = new RocksStore(directory.resolve("store"));
         this.archive = new Archive(store);
         this.replica = new ShardReplica(this, new ShardState(archive), readOnly);

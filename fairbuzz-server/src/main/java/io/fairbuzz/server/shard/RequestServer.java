@@ -66,7 +66,8 @@ final class RequestServer implements AutoCloseable {
     private static CompletableFuture<Optional<HostReply>> submitCommand(HostedReplica hosted, HostRequest request) {
         CompletableFuture<Optional<HostReply>> result = new CompletableFuture<>();
         hosted.thread.execute(() -> {
-            if (!hosted.getReplica().submitRequest(request, reply -> result.complete(Optional.of(reply)))) {
+            if (!hosted.questionBudget.submitRequest(
+                    hosted.getReplica(), request, reply -> result.complete(Optional.of(reply)))) {
                 result.complete(Optional.empty());
             }
         });

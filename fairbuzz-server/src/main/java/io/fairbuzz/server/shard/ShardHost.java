@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.server.FatalError;
 import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.memory.MemoryLimits;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.storage.Directories;
@@ -49,7 +50,12 @@ public final class ShardHost implements AutoCloseable {
             MeterRegistry registry) {
         this.directory = directory;
         this.cluster = cluster;
-        this.services = new HostedReplica.Services(replication, router, new ShardMetrics(registry), acceptingPlayers);
+        this.services = new HostedReplica.Services(
+                replication,
+                router,
+                new ShardMetrics(registry),
+                acceptingPlayers,
+                () -> MemoryLimits.DEFAULT.openQuestionBytes() / Math.max(1, replicas.size()));
         Gauge.builder(
                         "fairbuzz.shard.queue.depth",
                         () -> replicas.values().stream()

@@ -1,7 +1,5 @@
 package io.fairbuzz.server.api;
 
-import static io.fairbuzz.server.api.BulkScheduler.MAX_RUNNING_COUNT;
-import static io.fairbuzz.server.api.BulkScheduler.MAX_WAITING_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -12,8 +10,12 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class BulkSchedulerTest {
+    private static final int MAX_RUNNING_COUNT = 3;
+    private static final int MAX_WAITING_COUNT = 500;
+
     private final Queue<Runnable> workerTasks = new ArrayDeque<>();
-    private final BulkScheduler scheduler = new BulkScheduler(workerTasks::add);
+    private final BulkScheduler scheduler =
+            new BulkScheduler(workerTasks::add, MAX_RUNNING_COUNT, MAX_WAITING_COUNT, 1_000);
     private final List<String> encodedKeys = new ArrayList<>();
 
     @Test
@@ -29,10 +31,10 @@ class BulkSchedulerTest {
     @Test
     void continuesAfterFailedAndCancelledOperations() {
         for (int index = 0; index < MAX_RUNNING_COUNT; index++) {
-            scheduler.submitOperation("room", () -> {
+            scheduler.submitOperation("room", 0, () -> {
                 throw new IllegalStateException();
             });
-            scheduler.submitOperation("room", CompletableFuture::new).cancel(false);
+            scheduler.submitOperation("room", 0, CompletableFuture::new).cancel(false);
         }
         submitOperation("room");
         runWorkerTasks();
@@ -40,16 +42,25 @@ class BulkSchedulerTest {
     }
 
     @Test
+    void delaysAnOperationPastTheAllocationRate() {
+        long startNanos = System.nanoTime();
+        long runNanos = new BulkScheduler(Runnable::run, 1, 1, 1_000)
+                .submitOperation("room", 300, () -> CompletableFuture.completedFuture(System.nanoTime()))
+                .join();
+        assertThat(runNanos - startNanos).isGreaterThanOrEqualTo(200_000_000);
+    }
+
+    @Test
     void refusesOperationsPastTheQueueLimit() {
         for (int index = 0; index < MAX_WAITING_COUNT; index++) {
             assertThat(submitOperation("room")).isNotDone();
         }
-        assertThat(submitOperation("room").exceptionNow()).hasMessageContaining(MAX_WAITING_COUNT + " large requests");
+        assertThat(submitOperation("room").exceptionNow()).hasMessageContaining(MAX_WAITING_COUNT + " such requests");
     }
 
     private CompletableFuture<Void> submitOperation(String key) {
         return scheduler
-                .submitOperation(key, () -> CompletableFuture.completedFuture(key))
+                .submitOperation(key, 0, () -> CompletableFuture.completedFuture(key))
                 .thenAcceptAsync(encodedKeys::add, workerTasks::add);
     }
 

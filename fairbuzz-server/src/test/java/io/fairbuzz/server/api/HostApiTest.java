@@ -202,7 +202,8 @@ class HostApiTest {
                 .isEqualTo("8");
         assertThat(server.shardRequests)
                 .containsExactly(
-                        new HostRequest.GetRuling(ROOM_ID, 1, 2, 3, 30_000), new HostRequest.GetFeed(7, 1_000, 0));
+                        new HostRequest.GetRuling(ROOM_ID, 1, 2, 3, 30_000),
+                        new HostRequest.GetFeed(7, SchedulingShardClient.MAX_SMALL_ITEM_COUNT, 0));
         server.setReply(new HostReply.RulingPage(RulingEncoderTest.SUMMARY, RulingEncoderTest.ENTRIES));
         assertThat(server.call("GET", QUESTION_PATH + "/ruling?replica=local", "")
                         .body())

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.model.RulingSummary;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -102,6 +105,31 @@ class RequestLimitsTest {
 
         closeSockets();
         waitUntil(() -> getLongPollCount() == 0);
+    }
+
+    @Test
+    void readsFewLargeRulingsAtATimeAndSmallOnesAtOnce() throws Exception {
+        AtomicInteger largeReadCount = new AtomicInteger();
+        CompletableFuture<Void> largeReadsAllowed = new CompletableFuture<>();
+        server.shard = request -> {
+            HostRequest.GetRuling read = (HostRequest.GetRuling) request;
+            int rankedCount = read.question() == 1 ? 1_000 : SchedulingShardClient.MAX_SMALL_ITEM_COUNT;
+            HostReply page = new HostReply.RulingPage(
+                    new RulingSummary(read.roomId(), read.question(), 1, null, rankedCount, "00".repeat(32)),
+                    List.of());
+            if (read.limit() <= SchedulingShardClient.MAX_SMALL_ITEM_COUNT) {
+                return CompletableFuture.completedFuture(page);
+            }
+            largeReadCount.incrementAndGet();
+            return largeReadsAllowed.thenApply(_ -> page);
+        };
+        sendOnNewSocket(longPoll.repeat(20));
+        waitUntil(() -> getLongPollCount() == 20 && largeReadCount.get() >= 3);
+        assertThat(getStatus("GET", ROOM_PATH + "/questions/2/ruling", "")).isEqualTo(200);
+        assertThat(largeReadCount).hasValue(3);
+        largeReadsAllowed.complete(null);
+        waitUntil(() -> getLongPollCount() == 0);
+        assertThat(largeReadCount).hasValue(20);
     }
 
     private int getStatus(String method, String target, String body) throws Exception {

@@ -1,0 +1,22 @@
+package io.fairbuzz.server.memory;
+
+import java.util.concurrent.TimeUnit;
+
+/** Spreads work over time at {@code bytesPerSecond}, after a short initial burst. Thread-safe. */
+public final class RatePacer {
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final long bytesPerSecond;
+    private long reservedUntilNanos = Long.MIN_VALUE;
+
+    public RatePacer(long bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Returns the nanoseconds for which the caller must pause for {@code byteCount}, possibly 0. */
+    public synchronized long reserveBytes(long byteCount, long nowNanos) {
+        reservedUntilNanos = Math.max(reservedUntilNanos, nowNanos - BURST_NANOS)
+                + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+        return Math.max(0, reservedUntilNanos - nowNanos);
+    }
+}
