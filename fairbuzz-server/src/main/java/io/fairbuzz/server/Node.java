@@ -1,5 +1,6 @@
 package io.fairbuzz.server;
 
+import io.fairbuzz.server.gateway.EndpointProvider;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.server.api.EndpointSelector;
 import io.fairbuzz.server.api.HostApi;
@@ -182,7 +183,7 @@ public final class Node implements AutoCloseable {
         newAgent.joinCluster();
         newAgent.waitForRecovery(MAX_CLIENT_PORT_DELAY);
         ClientPort clientPort = addComponent(ClientPort.start(
-                portOptions, router, security, (roomId, _) -> endpoints.selectEndpoints(roomId, config.nodeId())));
+                portOptions, router, security, roomId -> new EndpointProvider.Endpoints(endpoints.selectEndpoints(roomId, config.nodeId()), endpoints.findEndpoint(config.nodeId()))));
         transport.addDisconnectListener(clientPort::onNodeDisconnected);
         openClientPort.complete(clientPort);
         addComponent(CollectionScheduler.start());

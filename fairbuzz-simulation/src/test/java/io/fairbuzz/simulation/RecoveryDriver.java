@@ -31,11 +31,11 @@ final class RecoveryDriver {
     }
 
     boolean isCollecting() {
-        return rule.getStage() == RecoveryRule.Stage.COLLECTING;
+        return rule.getStage() == Stage.COLLECTING;
     }
 
     boolean isRecovering() {
-        return rule.getStage() != RecoveryRule.Stage.RECOVERED;
+        return rule.getStage() != Stage.RECOVERED;
     }
 
     boolean canSupportCandidate(LogPosition position) {

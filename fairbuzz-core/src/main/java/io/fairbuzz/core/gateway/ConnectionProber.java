@@ -8,6 +8,8 @@ import io.fairbuzz.core.timing.Timeouts;
 
 /** The probes of one connection, which are its pings and prompts: which are unanswered, and what their round trips predict. */
 final class ConnectionProber {
+    private static final long MAX_UNCONFIRMED_ROUND_TRIP_MICROS = 120_000;
+
     final DelayEstimator estimator = new DelayEstimator();
     final ControlPings controlPings = new ControlPings();
     final ConnectionClock clock;
@@ -25,6 +27,7 @@ final class ConnectionProber {
     /** The later of the last frame and the sending of the oldest unanswered ping. */
     private long pingUnansweredSince = Timeouts.NEVER;
 
+    private long answeredPingSentAt = Long.MIN_VALUE;
     private long lastPingAt;
     private long intervalMicros = Timeouts.MIN_PING_INTERVAL_MICROS;
     private long nextPingAt = Timeouts.NEVER;
@@ -74,16 +77,25 @@ final class ConnectionProber {
         return PingSchedule.roundUpToGroup(nextPingAt);
     }
 
-    /** Lets a prompt stand in for a ping, which keeps pings out of the burst of answers, unless the last ping is old. */
-    void postponePing(long promptSentAt, int handle) {
-        if (promptSentAt - lastPingAt < 4 * intervalMicros) {
+    /** Lets a prompt stand in for a ping, which keeps pings out of the burst of answers, unless the last ping is old. Returns the time of the next ping. */
+    long postponePing(long promptSentAt, int handle) {
+        if (getUsualRoundTripMicros() > MAX_UNCONFIRMED_ROUND_TRIP_MICROS) {
+            // Every sample so far may have met one spike, which would excuse a false report.
+            nextPingAt = promptSentAt - Timeouts.MAX_PING_DELAY_MICROS;
+        } else if (promptSentAt - lastPingAt < 4 * intervalMicros) {
             nextPingAt =
                     Math.max(nextPingAt, PingSchedule.computeTimeAfterPrompt(promptSentAt, intervalMicros, handle));
         }
+        return nextPingAt;
+    }
+
+    /** Returns the shortest round trip so far, or 0 without a control pong. A page script can only lengthen a sample. */
+    long getUsualRoundTripMicros() {
+        return Math.min(controlPings.getMinRoundTripMicros(), estimator.getBaseMicros());
     }
 
     void awaitDisplay(long since) {
-        clock.recordProbe(since, getExpectedRoundTripMicros(since) + Timeouts.DISPLAY_OVERDUE_MICROS);
+        clock.recordProbe(since, getExpectedRoundTripMicros() + Timeouts.DISPLAY_OVERDUE_MICROS);
     }
 
     void recordPong(long id, long arrivedEarliest, long arrivedLatest) {
@@ -94,6 +106,7 @@ final class ConnectionProber {
                         arrivedLatest, arrivedEarliest - timedSentLatest, arrivedLatest - timedSentEarliest);
             }
             timedPingId = 0;
+            answeredPingSentAt = timedSentEarliest;
         }
     }
 
@@ -104,6 +117,11 @@ final class ConnectionProber {
         if (!isAnswered(lastPingId)) {
             awaitPong(arrivedLatest);
         }
+    }
+
+    /** Returns a time before which everything that the client sent has arrived. */
+    long getAnsweredPingSentAt() {
+        return answeredPingSentAt;
     }
 
     int getLastPingId() {
@@ -122,11 +140,11 @@ final class ConnectionProber {
     private void awaitPong(long since) {
         pingUnansweredSince = Math.min(pingUnansweredSince, since);
         long overdueAt =
-                PingSchedule.roundUpToGroup(since + getExpectedRoundTripMicros(since) + Timeouts.PONG_OVERDUE_MICROS);
+                PingSchedule.roundUpToGroup(since + getExpectedRoundTripMicros() + Timeouts.PONG_OVERDUE_MICROS);
         clock.recordProbe(since, overdueAt - since);
     }
 
-    private long getExpectedRoundTripMicros(long now) {
-        return Math.min(estimator.getRecentRoundTripMicros(now), Timeouts.SLOW_LINK_MICROS);
+    private long getExpectedRoundTripMicros() {
+        return Math.min(estimator.getRecentRoundTripMicros(), 2 * Timeouts.SLOW_LINK_MICROS);
     }
 }

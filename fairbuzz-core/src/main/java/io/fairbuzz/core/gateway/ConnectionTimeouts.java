@@ -52,6 +52,7 @@ final class ConnectionTimeouts {
         if (delivery != null
                 && delivery.expiryReported
                 && delivery.isAwaited()
+                && !delivery.isProvablyExpired()
                 && delivery.computeDeadline() >= clock.getDrainedAt()) {
             reportExpiry(delivery, false, Durations.UNKNOWN);
         }
@@ -93,6 +94,10 @@ final class ConnectionTimeouts {
             }
             delivery.cutoffPingId = prober.sendPing(true);
             clock.requestComparison(now + Timeouts.SLOW_LINK_MICROS);
+        }
+        if (delivery.isProvablyExpired()) {
+            reportExpiry(delivery, true, Durations.UNKNOWN);
+            return Timeouts.NEVER;
         }
         long deadline = delivery.computeDeadline();
         if (drainedAt <= deadline) {

@@ -2,13 +2,13 @@ package io.fairbuzz.core.gateway;
 
 /** The WebSocket control pings of one connection. A browser answers them outside the page's script, which therefore cannot delay them. */
 final class ControlPings {
-    private static final int SAMPLE_COUNT = 3;
+    private static final int MIN_SAMPLE_COUNT = 3;
     /** With enough samples, one text ping in this many has a control ping, because its pong costs a packet. */
     private static final int REFRESH_PERIOD = 8;
     /** A pong counts as having arrived at most this long after its earliest arrival, so that a pause cannot raise a sample. */
     static final long ARRIVAL_RESOLUTION_MICROS = 25_000;
 
-    private final long[] samplesMicros = new long[SAMPLE_COUNT];
+    private long minRoundTripMicros;
     private int sampleCount;
     private int lastId;
     private boolean pending;
@@ -18,7 +18,7 @@ final class ControlPings {
 
     /** Returns whether the text ping {@code id} gets a control ping. */
     boolean isDue(int id, boolean responseAwaited) {
-        return !pending && (responseAwaited || sampleCount < SAMPLE_COUNT - 1 || id - lastId >= REFRESH_PERIOD);
+        return !pending && (responseAwaited || sampleCount < MIN_SAMPLE_COUNT || id - lastId >= REFRESH_PERIOD);
     }
 
     void recordPing(int id, long earliest, long latest) {
@@ -35,18 +35,15 @@ final class ControlPings {
         }
         pending = false;
         answeredPingSentAt = sentEarliest;
-        samplesMicros[sampleCount++ % SAMPLE_COUNT] =
+        long sampleMicros =
                 Math.max(0, Math.min(arrivedLatest, arrivedEarliest + ARRIVAL_RESOLUTION_MICROS) - sentLatest);
+        minRoundTripMicros = sampleCount++ == 0 ? sampleMicros : Math.min(minRoundTripMicros, sampleMicros);
         return true;
     }
 
-    /** Returns the lower median of the last samples, or 0 without any. */
-    long getUsualRoundTripMicros() {
-        long first = samplesMicros[0];
-        long second = samplesMicros[1];
-        return sampleCount == 1
-                ? first
-                : Math.clamp(samplesMicros[2], Math.min(first, second), Math.max(first, second));
+    /** Returns 0 without a sample. */
+    long getMinRoundTripMicros() {
+        return minRoundTripMicros;
     }
 
     /** Returns when the last answered ping was sent, at the earliest. */

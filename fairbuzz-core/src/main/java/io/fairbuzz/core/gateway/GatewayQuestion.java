@@ -5,6 +5,9 @@ final class GatewayQuestion {
     final SharedPrompt prompt;
     final long receivedAt;
     long cutoffMicros;
+    /** The groups of its prompts that wait to be sent. */
+    int queuedGroupCount;
+
     boolean closed;
 
     GatewayQuestion(SharedPrompt prompt, long receivedAt) {

@@ -218,7 +218,7 @@ public final class PlayerSession {
         if (open && findDelivery(question.getNumber()) == null) {
             long sentEarliest = clock.readClock();
             sendPrompt(question, recipient.eligible(), Durations.UNKNOWN);
-            prober.postponePing(sentEarliest, handle);
+            long nextPingAt = prober.postponePing(sentEarliest, handle);
             boolean displayExpected = recipient.eligible() && (delivery == null || delivery.displayed);
             delivery = new PromptDelivery(
                     question,
@@ -228,6 +228,7 @@ public final class PlayerSession {
                     clock.readClock());
             delivery.displayExpected = displayExpected;
             startDeadline(delivery, recipient.eligible());
+            timer.scheduleNoLaterThan(nextPingAt);
         }
     }
 

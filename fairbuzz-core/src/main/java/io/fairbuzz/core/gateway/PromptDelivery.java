@@ -34,7 +34,7 @@ final class PromptDelivery {
     private final long sentEarliest;
 
     private final int precedingPingId;
-    private long usualRoundTripMicros;
+
     private long acknowledgedAt = Timeouts.NEVER;
     private long windowStartedAt;
     /** Never falls during a question. */
@@ -48,7 +48,6 @@ final class PromptDelivery {
         this.sentLatest = sentLatest;
         this.windowStartedAt = sentLatest;
         this.precedingPingId = prober.getLastPingId();
-        this.usualRoundTripMicros = prober.controlPings.getUsualRoundTripMicros();
     }
 
     boolean isAwaited() {
@@ -71,8 +70,6 @@ final class PromptDelivery {
     void recordPong(long pingId, long arrivedLatest) {
         if (pingId > precedingPingId) {
             acknowledgedAt = Math.min(acknowledgedAt, arrivedLatest);
-        } else if (prober.controlPings.getAnsweredPingSentAt() <= sentEarliest) {
-            usualRoundTripMicros = prober.controlPings.getUsualRoundTripMicros();
         }
     }
 
@@ -92,11 +89,18 @@ final class PromptDelivery {
                 + Math.max(windowStartedAt, sentLatest + Math.min(allowanceMicros, Timeouts.CUTOFF_PING_DELAY_MICROS));
     }
 
+    /** Returns whether the client has answered a ping after holding the prompt past its deadline, which no disturbance can explain. */
+    boolean isProvablyExpired() {
+        return acknowledgedAt != Timeouts.NEVER && prober.getAnsweredPingSentAt() > acknowledgedAt + getTimeoutMicros();
+    }
+
     /** Returns the earliest time at which the deadline can pass. */
     long computeDeadline() {
-        long cutoffMicros = question.cutoffMicros;
-        return prober.clock.computeDueTime(
-                sentLatest, cutoffMicros + Timeouts.getTimerToleranceMicros(cutoffMicros) + allowanceMicros);
+        return prober.clock.computeDueTime(sentLatest, getTimeoutMicros());
+    }
+
+    private long getTimeoutMicros() {
+        return question.cutoffMicros + Timeouts.getTimerToleranceMicros(question.cutoffMicros) + allowanceMicros;
     }
 
     /** Every uncertainty is resolved against a refusal. */
@@ -111,7 +115,7 @@ final class PromptDelivery {
                 allowanceMicros,
                 clock.getStoppedMicros(sentEarliest, submission.arrivedLatest),
                 new ProbeEvidence(
-                        usualRoundTripMicros,
+                        prober.getUsualRoundTripMicros(),
                         sole && provedUntil > acknowledgedAt ? provedUntil - acknowledgedAt : Durations.UNKNOWN),
                 kind == Kind.RESUMED,
                 clock.hasStoppedSince(sentEarliest));

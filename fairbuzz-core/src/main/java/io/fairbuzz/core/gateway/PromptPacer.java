@@ -37,7 +37,8 @@ final class PromptPacer {
     boolean sendQueuedPrompts() {
         for (int remainingCount = streams.size(); remainingCount > 0; remainingCount--) {
             ShardStream stream = streams.removeFirst();
-            boolean ready = stream.sender.getReplyDelayMicros(clock.readClock()) <= MAX_REPLY_DELAY_MICROS;
+            boolean ready = stream.sessions.hasQueuedPrompts()
+                    && stream.sender.getReplyDelayMicros(clock.readClock()) <= MAX_REPLY_DELAY_MICROS;
             if (ready) {
                 if (stream.sessions.getPromptDelayMicros() > OVERLOAD_DELAY_MICROS) {
                     refusingUntil = clock.getServiceTime() + REFUSAL_MICROS;

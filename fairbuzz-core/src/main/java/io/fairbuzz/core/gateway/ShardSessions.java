@@ -7,6 +7,7 @@ import io.fairbuzz.core.timing.ServiceClock;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,10 +72,14 @@ final class ShardSessions {
 
     /** Sends the oldest group of prompts. Requires {@link #hasQueuedPrompts}. */
     void sendQueuedPrompts() {
-        QueuedPrompts queued = queuedPrompts.remove();
+        sendPrompts(queuedPrompts.remove());
+    }
+
+    private void sendPrompts(QueuedPrompts queued) {
+        queued.question().queuedGroupCount--;
         for (PrimaryMessage.PromptRecipient recipient : queued.recipients()) {
             PlayerSession session = sessions.get(recipient.handle());
-            if (session != null && !queued.question().closed) {
+            if (session != null) {
                 session.deliverPrompt(queued.question(), recipient);
             }
         }
@@ -133,6 +138,7 @@ final class ShardSessions {
         }
         room.lowerCutoff(message.question(), message.cutoffMicros());
         if (!message.recipients().isEmpty()) {
+            question.queuedGroupCount++;
             queuedPrompts.add(new QueuedPrompts(question, message.recipients(), clock.getServiceTime()));
         }
     }
@@ -149,6 +155,14 @@ final class ShardSessions {
 
     private void closeQuestion(GatewayRoom room, int maxNumber) {
         if (room.question != null && !room.question.closed && room.question.getNumber() <= maxNumber) {
+            // A question does not wait for excluded or away players, whose prompts still precede its ruling.
+            for (Iterator<QueuedPrompts> groups = queuedPrompts.iterator(); room.question.queuedGroupCount > 0; ) {
+                QueuedPrompts queued = groups.next();
+                if (queued.question() == room.question) {
+                    groups.remove();
+                    sendPrompts(queued);
+                }
+            }
             room.question.closed = true;
             openQuestionCount--;
         }

@@ -26,6 +26,7 @@ public final class Presence<C extends ConnectionState> {
         DISCONNECTED
     }
 
+    private static final long SAME_FAILURE_MICROS = 300_000;
     private static final long WINDOW_CHECK_INTERVAL_MICROS = 200_000;
 
     private final PathClock clock;
@@ -37,6 +38,8 @@ public final class Presence<C extends ConnectionState> {
     private boolean waiting;
     private long waitStartedAt;
     private long waitMicros;
+    private long lostAt;
+    private long restartableUntil;
     /** The question whose deadline had passed before the wait began, or 0. */
     private int settledQuestion;
 
@@ -99,6 +102,7 @@ public final class Presence<C extends ConnectionState> {
 
     public void awaitReconnect(long now) {
         startWait(reconnectMicros, now);
+        restartableUntil = now + Timeouts.WALL_TIME_LIMIT_MICROS;
     }
 
     /** Sets the question whose deadline has passed on {@code connection}; 0 withdraws that. */
@@ -117,8 +121,11 @@ public final class Presence<C extends ConnectionState> {
 
     /** Records the timeout of a connection that was last heard at {@code heardAt}. Disturbances since then may have delayed its replacement. */
     public void recordSilence(long heardAt, long now) {
-        long remainingMicros = waiting && heardAt <= waitStartedAt ? getRemainingMicros(now) : 0;
+        long remainingMicros = waiting && heardAt <= lostAt ? getRemainingMicros(now) : 0;
         long stoppedMicros = Math.min(clock.getStoppedMicros(heardAt, now), reconnectMicros);
+        if (remainingMicros <= 0) {
+            restartableUntil = now;
+        }
         startWait(Math.max(remainingMicros, stoppedMicros), now);
     }
 
@@ -126,8 +133,13 @@ public final class Presence<C extends ConnectionState> {
      * Ends the reconnect wait if it is over, and returns the time of the next check.
      *
      * @param windowOpen whether a new session could still answer. A reload takes longer than a reconnect, so the away timeout then follows the wait.
+     * @param endpointFailedAt when an endpoint last failed. That may have broken the client's attempt, so the wait starts again, with time to notice.
      */
-    public long checkTimeouts(long now, boolean windowOpen) {
+    public long checkTimeouts(long now, boolean windowOpen, long endpointFailedAt) {
+        if (waiting && endpointFailedAt > waitStartedAt + SAME_FAILURE_MICROS && endpointFailedAt < restartableUntil) {
+            waitStartedAt = endpointFailedAt;
+            waitMicros = reconnectMicros + Timeouts.JOIN_TIMEOUT_MICROS;
+        }
         long remainingMicros = waiting ? getRemainingMicros(now) : 0;
         if (waiting && remainingMicros <= 0 && windowOpen && connections.isEmpty()) {
             remainingMicros = Math.min(remainingMicros + awayTimeoutMicros, WINDOW_CHECK_INTERVAL_MICROS);
@@ -152,6 +164,7 @@ public final class Presence<C extends ConnectionState> {
         waiting = micros > 0;
         waitStartedAt = now;
         waitMicros = micros;
+        lostAt = now;
         settledQuestion = 0;
     }
 }

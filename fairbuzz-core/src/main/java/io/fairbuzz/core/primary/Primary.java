@@ -27,12 +27,14 @@ final class Primary {
     private final TimerQueue timers = new TimerQueue();
     private final ShardMonitor monitor;
     private final RoomTable rooms;
+    private final QuestionAges ages;
     private long checkedAt;
 
     Primary(ReplicaEnvironment environment, ShardState state, long term, boolean readOnly, QuestionAges ages) {
         this.term = term;
         this.environment = environment;
         this.state = state;
+        this.ages = ages;
         this.clock = new ServiceClock(environment::readClock, ACTIVE_CHECK_INTERVAL_MICROS);
         this.checkedAt = clock.readClock();
         this.pipeline = new CommitPipeline(environment, term);
@@ -68,6 +70,7 @@ final class Primary {
             if (pipeline.isStalled(now)) {
                 clock.getPathClock().recordDisturbance(now - Timeouts.COMMIT_STALL_MICROS, now);
             }
+            monitor.recordEndpointFailure(ages.findLastReplicaFailure(now));
             monitor.checkEndpoints(streams.checkStreams(now), environment.isAcceptingPlayers(), now);
         }
         hostCommands.runTimers(now);

@@ -125,6 +125,9 @@ final class Roster {
     /** {@code leaving} gives up the seat if this is the player's last connection. */
     void detachConnection(Player player, Attachment attachment, boolean leaving, long now) {
         removeAttachment(player, attachment, !leaving, now);
+        if (!leaving && !player.spectator && player.getAttachments().isEmpty()) {
+            monitor.recordDisconnect(now);
+        }
         if (player.spectator || (leaving && player.getAttachments().isEmpty())) {
             releaseSeat(player);
         } else {
@@ -143,7 +146,7 @@ final class Roster {
         if (player.spectator || player.removed) {
             return;
         }
-        long nextCheckAt = player.presence.checkTimeouts(now, now < windowEndsAt);
+        long nextCheckAt = player.presence.checkTimeouts(now, now < windowEndsAt, monitor.getEndpointFailedAt());
         if (now >= player.presence.getSeatExpiryTime()) {
             if (player.awaitedQuestion == 0) {
                 releaseSeat(player);

@@ -20,16 +20,6 @@ import java.util.TreeSet;
  * repeatedly until the replica has caught up.
  */
 public final class RecoveryRule {
-    /** How far a replica has recovered. */
-    public enum Stage {
-        /** Answers requests for its report and nothing else. */
-        COLLECTING,
-        /** Has adopted {@link #getAdoptedTerm} with its vote spent, and accepts entries. Serves no read. */
-        CATCHING_UP,
-        /** Has applied everything that was committed when it started. */
-        RECOVERED
-    }
-
     private static final Comparator<ReplicaReport> BY_LOG = Comparator.comparing(ReplicaReport::lastLogPosition);
 
     private final String localNodeId;

@@ -22,4 +22,4 @@ public record ReplicaReport(
         List<String> pastMembers,
         List<String> initialMembers,
         @Nullable String leader,
-        RecoveryRule.Stage stage) {}
+        Stage stage) {}

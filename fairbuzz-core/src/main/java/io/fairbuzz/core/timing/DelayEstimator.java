@@ -21,13 +21,13 @@ public final class DelayEstimator {
     private long baseMicros = Long.MAX_VALUE;
     private long peakMicros;
     private long peakAt;
-    private long lastMaxMicros;
-    private long previousMaxMicros;
+    private long lastMinMicros;
+    private long previousMinMicros;
 
     /** Adds a round trip that lies between {@code minMicros}, which may be negative, and {@code maxMicros}. */
     public void addSample(long now, long minMicros, long maxMicros) {
-        previousMaxMicros = lastMaxMicros;
-        lastMaxMicros = maxMicros;
+        previousMinMicros = lastMinMicros;
+        lastMinMicros = Math.max(0, minMicros);
         baseMicros = Math.min(baseMicros, maxMicros);
         if (minMicros >= getPeakMicros(now)) {
             peakMicros = minMicros;
@@ -46,11 +46,14 @@ public final class DelayEstimator {
         return Math.clamp(predictDelayMicros(now), settings.minAllowanceMicros(), settings.maxLinkDelayMicros());
     }
 
-    /** Returns the longer of the last two round trips without pauses, or {@link Long#MAX_VALUE} without a sample. */
-    public long getRecentRoundTripMicros(long now) {
-        return baseMicros == Long.MAX_VALUE
-                ? baseMicros
-                : Math.min(getPeakMicros(now), Math.max(lastMaxMicros, previousMaxMicros));
+    /** Returns the shortest round trip, or {@link Long#MAX_VALUE} without a sample. */
+    public long getBaseMicros() {
+        return baseMicros;
+    }
+
+    /** Returns the longer of the last two round trips without pauses, or that of a slow link without a sample. */
+    public long getRecentRoundTripMicros() {
+        return baseMicros == Long.MAX_VALUE ? Timeouts.SLOW_LINK_MICROS : Math.max(lastMinMicros, previousMinMicros);
     }
 
     /** The peak decays toward the base, so that a steady link has a steady prediction. */

@@ -7,6 +7,8 @@ public final class Timeouts {
 
     /** On a link of 1 s, a client needs 3.5 s to notice a silent connection, and 3.5 s to connect over TLS and join. */
     public static final long RECONNECT_ALLOWANCE_MICROS = 7_000_000;
+    /** A client tries another endpoint when a join has taken this long. */
+    public static final long JOIN_TIMEOUT_MICROS = 4_000_000;
     /** A question ends this long after the latest undisturbed deadline, whoever is still awaited. */
     public static final long WALL_TIME_LIMIT_MICROS = 60_000_000;
     /** A new primary cannot measure for how long the shard had none. */
@@ -16,7 +18,7 @@ public final class Timeouts {
     /** A connection is closed when a ping has been unanswered for this long. */
     public static final long IDLE_TIMEOUT_MICROS = 120_000_000;
 
-    /** The round trip that is assumed without a sample, and the longest one that postpones an overdue reply. */
+    /** The round trip that is assumed without a sample. */
     public static final long SLOW_LINK_MICROS = 1_000_000;
     /** A pong is overdue this long after its expected time. */
     public static final long PONG_OVERDUE_MICROS = 250_000;

@@ -2,7 +2,6 @@ package io.fairbuzz.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fairbuzz.core.recovery.RecoveryRule.Stage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -46,7 +46,7 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
     private long receiptDeadlineMicros = Long.MIN_VALUE;
 
     private boolean welcomed;
-    private @Nullable String ownUrl;
+    
     private long moveSentMicros = Timeouts.NEVER;
 
     JoinedPlayer(
@@ -77,9 +77,7 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
             return false;
         }
         if (moveSentMicros == Timeouts.NEVER) {
-            List<String> otherUrls = endpoints.getEndpoints(identity.roomId(), identity.playerId()).stream()
-                    .filter(url -> !url.equals(ownUrl))
-                    .toList();
+            List<String> otherUrls = endpoints.getEndpoints(identity.roomId()).listOtherUrls();
             if (!otherUrls.isEmpty()) {
                 moveSentMicros = nowMicros;
                 channel.sendMessage(new ServerMessage.Move(otherUrls));
@@ -136,13 +134,10 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
 
     @Override
     public void sendWelcome() {
-        List<String> urls = endpoints.getEndpoints(identity.roomId(), identity.playerId());
-        if (!welcomed && !urls.isEmpty()) {
-            ownUrl = urls.getFirst();
-        }
+        EndpointProvider.Endpoints current = endpoints.getEndpoints(identity.roomId());
         welcomed = true;
         channel.sendMessage(
-                new ServerMessage.Welcome(identity.roomId(), identity.playerId(), urls, ownUrl, identity.spectator()));
+                new ServerMessage.Welcome(identity.roomId(), identity.playerId(), current.urls(), current.ownUrl(), identity.spectator()));
     }
 
     @Override

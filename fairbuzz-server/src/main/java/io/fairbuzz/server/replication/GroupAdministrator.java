@@ -1,7 +1,7 @@
 package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.Status;
-import io.fairbuzz.core.recovery.RecoveryRule.Stage;
+import io.fairbuzz.core.recovery.Stage;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import java.time.Duration;
 import java.util.List;

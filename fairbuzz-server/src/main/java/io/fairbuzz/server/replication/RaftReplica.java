@@ -1,7 +1,7 @@
 package io.fairbuzz.server.replication;
 
 import com.google.protobuf.Message;
-import io.fairbuzz.core.recovery.RecoveryRule.Stage;
+import io.fairbuzz.core.recovery.Stage;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import java.io.IOException;
 import java.time.Duration;

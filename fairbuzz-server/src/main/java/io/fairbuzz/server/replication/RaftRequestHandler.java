@@ -15,7 +15,7 @@ import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import com.alipay.sofa.jraft.storage.FileService;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.google.protobuf.Message;
-import io.fairbuzz.core.recovery.RecoveryRule.Stage;
+import io.fairbuzz.core.recovery.Stage;
 import java.io.IOException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;

@@ -3,7 +3,7 @@ package io.fairbuzz.server.replication;
 import com.alipay.sofa.jraft.Status;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.core.recovery.RecoveryRule;
-import io.fairbuzz.core.recovery.RecoveryRule.Stage;
+import io.fairbuzz.core.recovery.Stage;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import java.io.IOException;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.warmup;
 
+import io.fairbuzz.server.gateway.EndpointProvider;
 import io.fairbuzz.server.api.HostApi;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.KeyFile;
@@ -107,7 +108,7 @@ final class ScratchCluster implements AutoCloseable {
                 new ClientPortOptions(anyPort, 1, 1000, null, hostApi::configurePipeline, meters),
                 router,
                 security,
-                (_, _) -> List.of()));
+                _ -> new EndpointProvider.Endpoints(List.of(), null)));
         String host = ADDRESS.getHostAddress();
         cluster.putMember(new Member(
                 nodeId,
