@@ -1,6 +1,5 @@
 package io.fairbuzz.server;
 
-import io.fairbuzz.server.gateway.EndpointProvider;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.server.api.EndpointSelector;
 import io.fairbuzz.server.api.HostApi;
@@ -18,6 +17,7 @@ import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.config.Settings;
 import io.fairbuzz.server.gateway.ClientPort;
 import io.fairbuzz.server.gateway.ClientPortOptions;
+import io.fairbuzz.server.gateway.EndpointProvider;
 import io.fairbuzz.server.metrics.NodeMetrics;
 import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
@@ -183,7 +183,11 @@ public final class Node implements AutoCloseable {
         newAgent.joinCluster();
         newAgent.waitForRecovery(MAX_CLIENT_PORT_DELAY);
         ClientPort clientPort = addComponent(ClientPort.start(
-                portOptions, router, security, roomId -> new EndpointProvider.Endpoints(endpoints.selectEndpoints(roomId, config.nodeId()), endpoints.findEndpoint(config.nodeId()))));
+                portOptions,
+                router,
+                security,
+                roomId -> new EndpointProvider.Endpoints(
+                        endpoints.selectEndpoints(roomId, config.nodeId()), endpoints.findEndpoint(config.nodeId()))));
         transport.addDisconnectListener(clientPort::onNodeDisconnected);
         openClientPort.complete(clientPort);
         addComponent(CollectionScheduler.start());

@@ -3,6 +3,7 @@ package io.fairbuzz.simulation;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.core.recovery.RecoveryRule;
 import io.fairbuzz.core.recovery.ReplicaReport;
+import io.fairbuzz.core.recovery.Stage;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -27,15 +27,13 @@ final class EventQueue implements Scheduler {
         events.add(new Event(dueMicros, eventCount++, task));
     }
 
-    /** Runs the next event if it is due by {@code limitMicros}. Otherwise advances to that time and returns false. */
-    boolean runNextEvent(long limitMicros) {
-        if (events.isEmpty() || events.element().dueMicros() > limitMicros) {
-            nowMicros = Math.max(nowMicros, limitMicros);
-            return false;
+    /** Runs the events that are due by {@code limitMicros}, and advances to that time. */
+    void runUntil(long limitMicros) {
+        while (!events.isEmpty() && events.element().dueMicros() <= limitMicros) {
+            Event event = events.remove();
+            nowMicros = event.dueMicros();
+            event.task().run();
         }
-        Event event = events.remove();
-        nowMicros = event.dueMicros();
-        event.task().run();
-        return true;
+        nowMicros = Math.max(nowMicros, limitMicros);
     }
 }

@@ -1,31 +1,48 @@
 package io.fairbuzz.cli.fairness;
 
-import static io.fairbuzz.cli.fairness.Policy.MAX_LINK_DELAY_MICROS;
-
+import io.fairbuzz.core.gateway.PlayerConnection;
+import io.fairbuzz.core.gateway.PlayerSession;
+import io.fairbuzz.core.gateway.SharedPrompt;
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.model.SharedRuling;
 import io.fairbuzz.loadtest.link.PlayerLink;
 import io.fairbuzz.loadtest.workload.Draws;
-import io.fairbuzz.loadtest.workload.QuestionRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** One honest player, the load generator's link, and what a gateway that costs nothing knows about them. */
-final class PlayerModel {
+/** One honest player, connected to a {@link VirtualNode} through the load generator's link. */
+final class PlayerModel implements PlayerConnection {
     static final long NEVER = Long.MAX_VALUE / 2;
 
-    private static final long OVERDUE_PROBE_MICROS = 250_000;
-    private static final long FAST_LINK_MICROS = 40_000;
-
-    /** The player's part in one question. Both times are set when the input happens. */
+    /** The player's part in one question. The times of input and arrival are set when the input happens. */
     static final class Response {
         final long promptSentAt;
+        final long windowMicros;
+        // The player's round trips before the prompt.
+        final long lastRttMicros;
+        final long maxRttMicros;
         long inputAt = NEVER;
         long arrivalAt = NEVER;
         long reactionMicros;
-        long allowanceMicros;
-
         /** False for a pass, a false start or a vanished player. */
         boolean rankable;
 
-        Response(long promptSentAt) {
+        @Nullable
+        SharedRuling ruling;
+
+        boolean ranked;
+        long rulingSentAt;
+        long rulingDeliveredAt = NEVER;
+
+        Response(long promptSentAt, long windowMicros, long lastRttMicros, long maxRttMicros) {
             this.promptSentAt = promptSentAt;
+            this.windowMicros = windowMicros;
+            this.lastRttMicros = lastRttMicros;
+            this.maxRttMicros = maxRttMicros;
         }
 
         long getLinkDelayMicros() {
@@ -33,85 +50,117 @@ final class PlayerModel {
         }
     }
 
+    final String id;
+    /** One for each question. */
+    final List<Response> responses = new ArrayList<>();
+
     private final EventQueue events;
-    private final Policy policy;
+    private final VirtualNode node;
     private final Draws draws;
-    private final QuestionRules question;
     private final long playerKey;
     private final PlayerLink link;
-    private final DelayPredictor predictor;
-
-    private final long probePhaseMicros;
-    private long probePostponedUntil = -NEVER;
-    private Response response = new Response(-NEVER);
+    private final PlayerSession session;
     private long uplinkDueAt = -NEVER;
     private long downlinkDueAt = -NEVER;
-    private long lastFrameAt = -NEVER;
-    private long unansweredSince = NEVER;
     private long lastRttMicros;
     private long maxRttMicros;
-    private long probeCount;
-    private boolean timedProbePending;
+    private long pingCount;
     private boolean vanished;
 
-    PlayerModel(EventQueue events, Policy policy, Draws draws, long playerKey) {
+    PlayerModel(EventQueue events, VirtualNode node, Draws draws, String roomId, long playerKey) {
+        this.id = Long.toString(playerKey);
         this.events = events;
-        this.policy = policy;
+        this.node = node;
         this.draws = draws;
-        this.question = draws.workload().question();
         this.playerKey = playerKey;
         this.link = new PlayerLink(draws, playerKey);
-        this.predictor = policy.predictor().get();
-        this.probePhaseMicros =
-                draws.createRandom(Draws.Purpose.SESSION, playerKey, 0).nextLong(policy.probeIntervalMicros());
-        sendProbe();
-        events.scheduleAfter(probePhaseMicros, this::sendPeriodicProbe);
+        this.session = node.gateway.joinPlayer(this, roomId, id, id);
+        node.requestTick();
     }
 
-    Response sendPrompt(int round) {
-        Draws.RoundDraw draw = draws.drawRound(playerKey, round);
-        Response current = new Response(events.getTimeMicros());
-        response = current;
-        probePostponedUntil = current.promptSentAt + (policy.probeIntervalMicros() + probePhaseMicros) / 2;
-        raiseAllowance();
-        boolean passes = draw.noAnswer() || draw.reactionMicros() > question.windowMicros();
-        current.reactionMicros = passes ? question.windowMicros() : draw.reactionMicros();
+    @Override
+    public void sendPing(int pingId, int nextMillis, boolean withControlPing) {
+        long sentAt = events.getTimeMicros();
+        pingCount += sentAt >= 0 ? 1 : 0;
+        sendDownlink(() -> sendUplink(now -> {
+            recordRtt(now - sentAt);
+            if (withControlPing) {
+                session.onControlPong(pingId, now, now);
+            }
+            session.onPong(pingId, now, now);
+        }));
+    }
+
+    @Override
+    public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
+        Draws.RoundDraw draw = draws.drawRound(playerKey, prompt.question());
+        Response response =
+                new Response(events.getTimeMicros(), prompt.answerWindowMicros(), lastRttMicros, maxRttMicros);
+        responses.add(response);
+        boolean passes = draw.noAnswer() || draw.reactionMicros() > prompt.answerWindowMicros();
+        response.reactionMicros = passes ? prompt.answerWindowMicros() : draw.reactionMicros();
         sendDownlink(() -> {
             vanished = draw.vanish();
             if (!vanished) {
-                sendUplink(() -> addSample(current.promptSentAt));
-                events.scheduleAfter(current.reactionMicros, () -> {
-                    sendUplink(() -> {});
-                    current.inputAt = events.getTimeMicros();
-                    current.arrivalAt = uplinkDueAt;
-                    current.rankable = !passes && current.reactionMicros >= question.minReactionMicros();
+                sendUplink(now -> {
+                    recordRtt(now - response.promptSentAt);
+                    session.onDisplayed(prompt.question(), now, now);
                 });
+                events.scheduleAfter(response.reactionMicros, () -> sendResponse(prompt, response, passes));
             }
         });
-        events.scheduleAfter(question.windowMicros() + OVERDUE_PROBE_MICROS, () -> {
-            if (current.arrivalAt > events.getTimeMicros()) {
-                sendProbe();
-            }
-        });
-        return current;
     }
 
-    /** Returns the time until which a rule that closes on evidence awaits this player, if no further frame arrives. */
-    long getAwaitedUntil() {
-        if (response.arrivalAt <= events.getTimeMicros()) {
-            return response.arrivalAt;
-        }
-        boolean silent = lastFrameAt < response.promptSentAt;
-        long windowMicros = policy.rule() == Policy.Rule.SKIP_WINDOW_IF_SILENT && silent ? 0 : question.windowMicros();
-        long allowanceMicros = policy.rule() == Policy.Rule.CAP_IF_RESPONSIVE && !silent
-                ? MAX_LINK_DELAY_MICROS
-                : response.allowanceMicros;
-        long awayAt = unansweredSince + MAX_LINK_DELAY_MICROS;
-        return Math.min(response.promptSentAt + windowMicros + allowanceMicros, awayAt);
+    @Override
+    public void sendRuling(SharedRuling ruling, PlayerOutcome outcome) {
+        Response response = responses.getLast();
+        response.ruling = ruling;
+        response.ranked = outcome.rank() > 0;
+        response.rulingSentAt = events.getTimeMicros();
+        sendDownlink(() -> response.rulingDeliveredAt = events.getTimeMicros());
+    }
+
+    @Override
+    public void sendWelcome() {}
+
+    @Override
+    public void sendCutoff(int question, long cutoffMicros) {}
+
+    @Override
+    public void sendReceipt(int question, long reactionMicros) {}
+
+    @Override
+    public void sendRefusal(int question, RefusalReason reason) {}
+
+    @Override
+    public void close(DisconnectReason reason) {}
+
+    /** Returns whether the link has handoffs or follows a trace. */
+    boolean isMobile() {
+        return link.getLinkClass().handoff() != null || link.getLinkClass().trace() != null;
+    }
+
+    /** Returns the number of pings from the start of round 1. */
+    long getPingCount() {
+        return pingCount;
+    }
+
+    private void sendResponse(SharedPrompt prompt, Response response, boolean passes) {
+        sendUplink(now -> {
+            if (passes) {
+                session.onPass(prompt.question(), now, now);
+            } else {
+                session.onAnswer(prompt.question(), prompt.stamp(), response.reactionMicros, null, now, now);
+            }
+        });
+        response.inputAt = events.getTimeMicros();
+        response.arrivalAt = uplinkDueAt;
+        response.rankable = !passes
+                && response.reactionMicros >= draws.workload().question().minReactionMicros();
     }
 
     /** Runs {@code onDelivery} when a frame that is sent now reaches the player, unless the player has vanished. */
-    void sendDownlink(Runnable onDelivery) {
+    private void sendDownlink(Runnable onDelivery) {
         downlinkDueAt = drawDeliveryTime(downlinkDueAt);
         events.scheduleAt(downlinkDueAt, () -> {
             if (!vanished) {
@@ -120,56 +169,11 @@ final class PlayerModel {
         });
     }
 
-    /** Returns whether the link has handoffs or follows a trace. */
-    boolean isMobile() {
-        return link.getLinkClass().handoff() != null || link.getLinkClass().trace() != null;
-    }
-
-    long getLastRttMicros() {
-        return lastRttMicros;
-    }
-
-    long getMaxRttMicros() {
-        return maxRttMicros;
-    }
-
-    /** Returns the number of probes from the start of round 1. */
-    long getProbeCount() {
-        return probeCount;
-    }
-
-    /** As on the server, a prompt postpones the next probe. */
-    private void sendPeriodicProbe() {
-        if (probePostponedUntil > events.getTimeMicros()) {
-            events.scheduleAt(probePostponedUntil, this::sendPeriodicProbe);
-            return;
-        }
-        sendProbe();
-        events.scheduleAfter(policy.probeIntervalMicros(), this::sendPeriodicProbe);
-    }
-
-    /** As on the server, only the oldest unanswered probe is timed. */
-    private void sendProbe() {
-        long sentAt = events.getTimeMicros();
-        boolean timed = !timedProbePending;
-        timedProbePending = true;
-        probeCount += sentAt >= 0 ? 1 : 0;
-        unansweredSince = Math.min(unansweredSince, sentAt);
-        sendDownlink(() -> sendUplink(() -> {
-            if (timed) {
-                timedProbePending = false;
-
-                addSample(sentAt);
-            }
-        }));
-    }
-
-    private void sendUplink(Runnable onArrival) {
+    private void sendUplink(LongConsumer onArrival) {
         uplinkDueAt = drawDeliveryTime(uplinkDueAt);
         events.scheduleAt(uplinkDueAt, () -> {
-            lastFrameAt = events.getTimeMicros();
-            unansweredSince = NEVER;
-            onArrival.run();
+            onArrival.accept(events.getTimeMicros());
+            node.requestTick();
         });
     }
 
@@ -178,17 +182,8 @@ final class PlayerModel {
         return Math.max(previousDueAt, now + link.drawOneWayMicros(now));
     }
 
-    private void addSample(long sentAt) {
-        lastRttMicros = events.getTimeMicros() - sentAt;
-        maxRttMicros = Math.max(maxRttMicros, lastRttMicros);
-        predictor.addSample(events.getTimeMicros(), lastRttMicros);
-        raiseAllowance();
-    }
-
-    private void raiseAllowance() {
-        boolean hasFloor = policy.rule() != Policy.Rule.NO_FLOOR_IF_FAST || maxRttMicros >= FAST_LINK_MICROS;
-        long floorMicros = Math.max(response.allowanceMicros, hasFloor ? policy.minAllowanceMicros() : 0);
-        response.allowanceMicros =
-                Math.clamp(predictor.predictDelayMicros(events.getTimeMicros()), floorMicros, MAX_LINK_DELAY_MICROS);
+    private void recordRtt(long rttMicros) {
+        lastRttMicros = rttMicros;
+        maxRttMicros = Math.max(maxRttMicros, rttMicros);
     }
 }

@@ -1,7 +1,9 @@
 package io.fairbuzz.cli.fairness;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.loadtest.workload.Draws;
 import io.fairbuzz.loadtest.workload.PlayerPlan;
 import io.fairbuzz.loadtest.workload.Population;
@@ -15,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,6 +27,11 @@ import picocli.CommandLine.Option;
                 + " player is honest and keeps one connection; churn, join events and faults are ignored.")
 @SuppressWarnings("NullAway.Init")
 final class PoliciesCommand implements Callable<Integer> {
+    /** Players start to join this long before round 1. */
+    private static final long WARM_UP_MICROS = 7_000_000;
+    /** The simulation continues this long after the last round, so that stalled frames arrive. */
+    private static final long DRAIN_MICROS = 30_000_000;
+
     @Option(names = "--workload", required = true, paramLabel = "FILE", description = "A workload file; repeatable.")
     private List<Path> workloadFiles;
 
@@ -57,9 +63,11 @@ final class PoliciesCommand implements Callable<Integer> {
         List<String> tables = new ArrayList<>();
         PolicyPlot plot = new PolicyPlot();
         for (Workload workload : workloads) {
-            Map<Policy, PolicyResult> results = new LinkedHashMap<>();
-            Stream.concat(Policy.MAIN_POLICIES.stream(), Policy.VARIANTS.stream())
-                    .forEach(policy -> results.put(policy, simulatePolicy(policy, workload, populationCount)));
+            Map<Policy, PolicyResult> results = simulatePolicies(
+                    Stream.concat(Policy.MAIN_POLICIES.stream(), Policy.VARIANTS.stream())
+                            .toList(),
+                    workload,
+                    populationCount);
             String title = workload.name() + ", "
                     + (long) populationCount * workload.roomCount() * workload.roundCount() + " rulings";
             StringBuilder table = new StringBuilder("## " + title + "\n\n" + PolicyResult.TABLE_HEADER);
@@ -73,15 +81,46 @@ final class PoliciesCommand implements Callable<Integer> {
         return 0;
     }
 
-    static PolicyResult simulatePolicy(Policy policy, Workload workload, int populationCount) {
-        Map<Integer, List<PlayerPlan>> rooms = new Population(workload, 1)
+    static Map<Policy, PolicyResult> simulatePolicies(List<Policy> policies, Workload workload, int populationCount) {
+        Map<Policy, PolicyResult> results = new LinkedHashMap<>();
+        policies.forEach(policy -> results.put(policy, new PolicyResult()));
+        policies.stream().collect(groupingBy(Policy::minAllowanceMillis)).values().parallelStream()
+                .forEach(group -> {
+                    for (int generation = 0; generation < populationCount; generation++) {
+                        playPopulation(group, workload, generation, results);
+                    }
+                });
+        return results;
+    }
+
+    /** Plays one game, on which all {@code policies} are scored. They have the same room settings. */
+    private static void playPopulation(
+            List<Policy> policies, Workload workload, int generation, Map<Policy, PolicyResult> results) {
+        EventQueue events = new EventQueue(-WARM_UP_MICROS);
+        VirtualNode node = new VirtualNode(events);
+        List<PlayerPlan> plans = new Population(workload, 1)
                 .listPlayers(0).stream()
                         .filter(plan -> plan.joinMicros() == PlayerPlan.INITIAL)
-                        .collect(groupingBy(PlayerPlan::roomIndex));
-        return rooms.values().parallelStream()
-                .flatMap(plans -> IntStream.range(0, populationCount).mapToObj(index -> selectGeneration(plans, index)))
-                .map(plans -> RoomModel.playRoom(policy, new Draws(workload), plans))
-                .collect(PolicyResult::new, PolicyResult::addResult, PolicyResult::addResult);
+                        .toList();
+        List<RoomModel> rooms =
+                selectGeneration(plans, generation).stream()
+                        .collect(groupingBy(PlayerPlan::roomIndex))
+                        .values()
+                        .stream()
+                        .map(roomPlans -> new RoomModel(events, node, new Draws(workload), roomPlans))
+                        .toList();
+        RoomSettings settings =
+                new RoomSettings(policies.getFirst().minAllowanceMillis() * 1000L, Policy.MAX_LINK_DELAY_MICROS);
+        rooms.forEach(room -> room.startGame(settings));
+        long endAt = workload.getRoundStartMicros(workload.roundCount() + 1);
+        events.runUntil(endAt);
+        long pingCount = rooms.stream().mapToLong(RoomModel::countPings).sum();
+        events.runUntil(endAt + DRAIN_MICROS);
+        for (Policy policy : policies) {
+            PolicyResult result = requireNonNull(results.get(policy));
+            result.addProbes(pingCount, endAt * plans.size());
+            rooms.forEach(room -> room.scoreRounds(policy.rule(), result));
+        }
     }
 
     /** Each generation of a slot has draws of its own. */

@@ -1,19 +1,16 @@
 package io.fairbuzz.cli.fairness;
 
+import io.fairbuzz.protocol.host.HostLimits;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One way to close a question.
  *
- * @param minAllowanceMicros the floor of the prediction, for the rules that close on evidence
+ * @param minAllowanceMillis the room's {@code min_allowance_ms}, which only {@link Rule#FAIRBUZZ} uses
  */
-record Policy(
-        String name, Rule rule, Supplier<DelayPredictor> predictor, long minAllowanceMicros, long probeIntervalMicros) {
-    static final long MAX_LINK_DELAY_MICROS = 3_000_000;
-
-    private static final long MIN_ALLOWANCE_MICROS = 1_200_000;
-    private static final long PROBE_INTERVAL_MICROS = 2_000_000;
+record Policy(String name, Rule rule, int minAllowanceMillis) {
+    static final long MAX_LINK_DELAY_MICROS = HostLimits.DEFAULT_MAX_LINK_DELAY_MS * 1000L;
 
     /** The policies that the plot labels. */
     static final List<Policy> MAIN_POLICIES = List.of(
@@ -21,32 +18,12 @@ record Policy(
             ofRule("300 ms after the first buzz", Rule.TRAILING_WINDOW),
             ofRule("Fixed: median RTT", Rule.MEDIAN_RTT),
             ofRule("Fixed: worst RTT", Rule.WORST_RTT),
-            ofRule("Fairbuzz", Rule.EVIDENCE),
+            ofRule("Fairbuzz", Rule.FAIRBUZZ),
             ofRule("Oracle", Rule.ORACLE));
 
-    /** Each differs from Fairbuzz only as its name says. Those of {@link #ofPredictor} also lack the jitter rule. */
-    static final List<Policy> VARIANTS = List.of(
-            ofPredictor("No estimator, always 1,200 ms", DelayPredictor.None::new, 1200),
-            ofPredictor("No estimator, always 3,000 ms", DelayPredictor.None::new, 3000),
-            ofPredictor("Mean + 4 deviations", DelayPredictor.MeanAndDeviation::new, 1200),
-            ofPredictor("1.5 x decaying peak", DelayPredictor.DecayingPeak::new, 1200),
-            ofPredictor("Quantile histogram", DelayPredictor.QuantileHistogram::new, 1200),
-            ofPredictor("Two-state model", DelayPredictor.TwoState::new, 1200),
-            ofPredictor("Peak with a spike term", DelayPredictor.Production::new, 1200),
-            ofPredictor("No floor: mean + 4 deviations", DelayPredictor.MeanAndDeviation::new, 0),
-            ofPredictor("No floor: 1.5 x decaying peak", DelayPredictor.DecayingPeak::new, 0),
-            ofPredictor("No floor: quantile histogram", DelayPredictor.QuantileHistogram::new, 0),
-            ofPredictor("No floor: two-state model", DelayPredictor.TwoState::new, 0),
-            ofPredictor("No floor", DelayPredictor.Production::new, 0),
-            ofPredictor("Floor of 500 ms", DelayPredictor.Production::new, 500),
-            ofPredictor("Floor of 1,000 ms", DelayPredictor.Production::new, 1000),
-            ofRule("No window for a silent player", Rule.SKIP_WINDOW_IF_SILENT),
-            ofRule("No floor for a fast link", Rule.NO_FLOOR_IF_FAST),
-            ofRule("3,000 ms for a responsive player", Rule.CAP_IF_RESPONSIVE),
-            ofProbeInterval(250),
-            ofProbeInterval(1000),
-            ofProbeInterval(5000),
-            ofProbeInterval(20_000));
+    static final List<Policy> VARIANTS = IntStream.of(0, 500, 1200, 3000)
+            .mapToObj(millis -> new Policy("Fairbuzz, min_allowance_ms=" + millis, Rule.FAIRBUZZ, millis))
+            .toList();
 
     enum Rule {
         /** The first answer to arrive wins, and closes the question. */
@@ -59,32 +36,11 @@ record Policy(
         WORST_RTT,
         /** Closes when the last response that is delayed by at most the cap arrives. */
         ORACLE,
-        /** Closes when each player has responded, is away, or is past the window plus their allowance. */
-        EVIDENCE,
-        /** {@link #EVIDENCE}, but a player with no frame since the prompt gets the allowance without the window. */
-        SKIP_WINDOW_IF_SILENT,
-        /** {@link #EVIDENCE}, but a player whose round trips were all below 40 ms gets the bare prediction. */
-        NO_FLOOR_IF_FAST,
-        /** {@link #EVIDENCE}, but a player with any frame since the prompt gets the cap. */
-        CAP_IF_RESPONSIVE,
-        /** {@link #EVIDENCE}, but an unstable link is treated like any other. */
-        PREDICTION_ONLY
+        /** The decision of the server's own gateway and primary. */
+        FAIRBUZZ
     }
 
     static Policy ofRule(String name, Rule rule) {
-        return new Policy(name, rule, DelayPredictor.Production::new, MIN_ALLOWANCE_MICROS, PROBE_INTERVAL_MICROS);
-    }
-
-    static Policy ofPredictor(String name, Supplier<DelayPredictor> predictor, long minAllowanceMillis) {
-        return new Policy(name, Rule.PREDICTION_ONLY, predictor, minAllowanceMillis * 1000, PROBE_INTERVAL_MICROS);
-    }
-
-    private static Policy ofProbeInterval(long intervalMillis) {
-        return new Policy(
-                "Probe every " + intervalMillis / 1000.0 + " s",
-                Rule.EVIDENCE,
-                DelayPredictor.Production::new,
-                MIN_ALLOWANCE_MICROS,
-                intervalMillis * 1000);
+        return new Policy(name, rule, HostLimits.DEFAULT_MIN_ALLOWANCE_MS);
     }
 }

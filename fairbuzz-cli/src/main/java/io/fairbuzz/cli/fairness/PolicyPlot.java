@@ -59,7 +59,7 @@ final class PolicyPlot {
 
     private void appendPoint(Policy policy, double x, double y) {
         boolean labelled = Policy.MAIN_POLICIES.contains(policy);
-        String color = !labelled ? "#aaa" : policy.rule() == Policy.Rule.EVIDENCE ? "#c2410c" : "#1d4ed8";
+        String color = !labelled ? "#aaa" : policy.rule() == Policy.Rule.FAIRBUZZ ? "#c2410c" : "#1d4ed8";
         appendElement(
                 "<circle cx='%.1f' cy='%.1f' r='%d' fill='%s'><title>%s</title></circle>",
                 x, y, labelled ? 5 : 3, color, policy.name());

@@ -7,8 +7,8 @@ import org.HdrHistogram.Histogram;
 final class PolicyResult {
     static final String TABLE_HEADER = """
             | Policy | Wait mean / p50 / p99, ms | Unfair rulings | Wrong winners | Mobile answers refused \
-            | Eligible answers refused | Probes per player and minute |
-            |---|---|---|---|---|---|---|
+            | Eligible answers refused | Pings per player and minute | Winners flagged / verified |
+            |---|---|---|---|---|---|---|---|
             """;
 
     private static final long MAX_ELIGIBLE_DELAY_MICROS = 1_000_000;
@@ -20,6 +20,9 @@ final class PolicyResult {
     private long mobileAnswerCount;
     private long mobileRefusedCount;
     private long eligibleRefusedCount;
+    private long winnerCount;
+    private long flaggedWinnerCount;
+    private long verifiedWinnerCount;
     private long probeCount;
     private double playerMinutes;
 
@@ -40,21 +43,15 @@ final class PolicyResult {
         wrongWinnerCount += wrongWinner ? 1 : 0;
     }
 
+    void addWinner(boolean flagged, boolean verified) {
+        winnerCount++;
+        flaggedWinnerCount += flagged ? 1 : 0;
+        verifiedWinnerCount += verified ? 1 : 0;
+    }
+
     void addProbes(long count, long durationMicros) {
         probeCount += count;
         playerMinutes += durationMicros / 60e6;
-    }
-
-    void addResult(PolicyResult other) {
-        waitMicros.add(other.waitMicros);
-        rulingCount += other.rulingCount;
-        unfairRulingCount += other.unfairRulingCount;
-        wrongWinnerCount += other.wrongWinnerCount;
-        mobileAnswerCount += other.mobileAnswerCount;
-        mobileRefusedCount += other.mobileRefusedCount;
-        eligibleRefusedCount += other.eligibleRefusedCount;
-        probeCount += other.probeCount;
-        playerMinutes += other.playerMinutes;
     }
 
     double getMeanWaitMillis() {
@@ -72,7 +69,7 @@ final class PolicyResult {
     String formatRow(String policyName) {
         return String.format(
                 Locale.ROOT,
-                "| %s | %.0f / %d / %d | %.2f%% | %d | %.3f%% | %d | %.1f |\n",
+                "| %s | %.0f / %d / %d | %.2f%% | %d | %.3f%% | %d | %.1f | %s |\n",
                 policyName,
                 getMeanWaitMillis(),
                 waitMicros.getValueAtPercentile(50) / 1000,
@@ -81,6 +78,13 @@ final class PolicyResult {
                 getWrongWinnerCount(),
                 100.0 * mobileRefusedCount / Math.max(1, mobileAnswerCount),
                 eligibleRefusedCount,
-                probeCount / playerMinutes);
+                probeCount / playerMinutes,
+                winnerCount == 0
+                        ? ""
+                        : String.format(
+                                Locale.ROOT,
+                                "%.1f%% / %.0f%%",
+                                100.0 * flaggedWinnerCount / winnerCount,
+                                100.0 * verifiedWinnerCount / winnerCount));
     }
 }

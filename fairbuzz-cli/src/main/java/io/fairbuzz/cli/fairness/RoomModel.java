@@ -1,140 +1,167 @@
 package io.fairbuzz.cli.fairness;
 
-import static io.fairbuzz.cli.fairness.Policy.MAX_LINK_DELAY_MICROS;
-
 import io.fairbuzz.cli.fairness.PlayerModel.Response;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RoomIds;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.model.SharedRuling;
 import io.fairbuzz.loadtest.workload.Draws;
 import io.fairbuzz.loadtest.workload.PlayerPlan;
+import io.fairbuzz.loadtest.workload.QuestionRules;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.ToLongFunction;
 
-/** Plays the rounds of one room under one policy in virtual time. */
+/** Plays the rounds of one room on a {@link VirtualNode}, and scores a policy on the recorded responses. */
 final class RoomModel {
-    /** Players join this long before round 1. */
-    private static final long WARM_UP_MICROS = 5_000_000;
-
-    /** The simulation continues this long after the last round, so that stalled frames arrive. */
-    private static final long DRAIN_MICROS = 30_000_000;
-
     private static final long TRAILING_MICROS = 300_000;
+    private static final long JOIN_SPREAD_MICROS = 2_000_000;
+    private static final long RETRY_MICROS = 10_000;
 
-    /** {@code responses} has one element for each player. */
-    private record Round(List<Response> responses, long closedAt, List<Long> rulingDeliveryTimes) {
-        /** Returns the latest {@code time} of the responses that were delayed by at most the cap. */
-        long findLatest(ToLongFunction<Response> time) {
-            return responses.stream()
-                    .filter(response -> response.getLinkDelayMicros() <= MAX_LINK_DELAY_MICROS)
-                    .mapToLong(time)
-                    .max()
-                    .orElse(responses.getFirst().promptSentAt);
-        }
-    }
-
-    private final EventQueue events = new EventQueue(-WARM_UP_MICROS);
-    private final List<Round> rounds = new ArrayList<>();
-    private final PolicyResult result = new PolicyResult();
-    private final Policy policy;
+    private final String roomId;
+    private final EventQueue events;
+    private final VirtualNode node;
     private final Draws draws;
-    private final List<PlayerModel> players;
-
-    private RoomModel(Policy policy, Draws draws, List<PlayerPlan> plans) {
-        this.policy = policy;
-        this.draws = draws;
-        this.players = plans.stream()
-                .map(plan -> new PlayerModel(events, policy, draws, plan.key()))
-                .toList();
-    }
+    private final int roomIndex;
+    private final List<PlayerModel> players = new ArrayList<>();
 
     /** {@code plans} are the players of one room, at least one. */
-    static PolicyResult playRoom(Policy policy, Draws draws, List<PlayerPlan> plans) {
-        RoomModel room = new RoomModel(policy, draws, plans);
-        int roundCount = draws.workload().roundCount();
-        for (int round = 1; round <= roundCount; round++) {
-            room.playRound(round, draws.drawQuestionMicros(plans.getFirst().roomIndex(), round));
-        }
-        long endAt = draws.workload().getRoundStartMicros(roundCount + 1);
-        room.runUntil(() -> endAt);
-        room.players.forEach(player -> room.result.addProbes(player.getProbeCount(), endAt));
-        long drainedAt = room.events.getTimeMicros() + DRAIN_MICROS;
-        room.runUntil(() -> drainedAt);
-        room.rounds.forEach(room::scoreRound);
-        return room.result;
-    }
-
-    private void playRound(int number, long openAt) {
-        runUntil(() -> openAt);
-        List<Response> responses =
-                players.stream().map(player -> player.sendPrompt(number)).toList();
-        runUntil(createDeadline(responses));
-        Round round = new Round(responses, events.getTimeMicros(), new ArrayList<>());
-        rounds.add(round);
-        players.forEach(
-                player -> player.sendDownlink(() -> round.rulingDeliveryTimes().add(events.getTimeMicros())));
-    }
-
-    /** Returns a function for the time at which the question closes unless another frame arrives first. */
-    private LongSupplier createDeadline(List<Response> responses) {
-        long windowEndAt = events.getTimeMicros() + draws.workload().question().windowMicros();
-        long latestCloseAt = windowEndAt + MAX_LINK_DELAY_MICROS;
-        LongSupplier firstArrival = () -> responses.stream()
-                .filter(response -> response.rankable)
-                .mapToLong(response -> response.arrivalAt)
-                .reduce(latestCloseAt, Math::min);
-        long medianRttMicros = players.stream()
-                .mapToLong(PlayerModel::getLastRttMicros)
-                .sorted()
-                .toArray()[players.size() / 2];
-        long worstRttMicros = findMaximum(PlayerModel::getMaxRttMicros);
-        return switch (policy.rule()) {
-            case FIRST_ARRIVAL -> firstArrival;
-            case TRAILING_WINDOW -> () -> firstArrival.getAsLong() + TRAILING_MICROS;
-            case MEDIAN_RTT -> () -> windowEndAt + medianRttMicros;
-            case WORST_RTT -> () -> Math.min(windowEndAt + worstRttMicros, latestCloseAt);
-            // The oracle's close is known only in hindsight: scoreRound moves this one there.
-            case ORACLE, EVIDENCE, SKIP_WINDOW_IF_SILENT, NO_FLOOR_IF_FAST, CAP_IF_RESPONSIVE, PREDICTION_ONLY ->
-                () -> findMaximum(PlayerModel::getAwaitedUntil);
-        };
-    }
-
-    private long findMaximum(ToLongFunction<PlayerModel> value) {
-        long maximum = Long.MIN_VALUE;
-        for (PlayerModel player : players) {
-            maximum = Math.max(maximum, value.applyAsLong(player));
-        }
-        return maximum;
-    }
-
-    private void runUntil(LongSupplier deadline) {
-        boolean running = true;
-        while (running) {
-            running = events.runNextEvent(deadline.getAsLong());
+    RoomModel(EventQueue events, VirtualNode node, Draws draws, List<PlayerPlan> plans) {
+        this.events = events;
+        this.node = node;
+        this.draws = draws;
+        this.roomIndex = plans.getFirst().roomIndex();
+        this.roomId = RoomIds.createRoomId(0, new Random(roomIndex));
+        for (PlayerPlan plan : plans) {
+            events.scheduleAfter(
+                    draws.createRandom(Draws.Purpose.SESSION, plan.key(), 0).nextLong(RETRY_MICROS, JOIN_SPREAD_MICROS),
+                    () -> players.add(new PlayerModel(events, node, draws, roomId, plan.key())));
         }
     }
 
-    private void scoreRound(Round round) {
-        long closedAt = policy.rule() == Policy.Rule.ORACLE
-                ? round.findLatest(response -> response.arrivalAt)
-                : round.closedAt();
-        long closeWaitMicros = closedAt - round.findLatest(response -> response.inputAt);
-        round.rulingDeliveryTimes()
-                .forEach(deliveredAt -> result.addWait(closeWaitMicros + deliveredAt - round.closedAt()));
+    void startGame(RoomSettings settings) {
+        node.submitRequest(new HostRequest.CreateRoom(roomId, settings));
+        scheduleQuestion(1);
+    }
+
+    long countPings() {
+        return players.stream().mapToLong(PlayerModel::getPingCount).sum();
+    }
+
+    void scoreRounds(Policy.Rule rule, PolicyResult result) {
+        for (int index = 0; index < draws.workload().roundCount(); index++) {
+            Map<PlayerModel, Response> responses = new LinkedHashMap<>();
+            for (PlayerModel player : players) {
+                if (index < player.responses.size()) {
+                    responses.put(player, player.responses.get(index));
+                }
+            }
+            if (!responses.isEmpty()) {
+                scoreRound(rule, responses, result);
+            }
+        }
+    }
+
+    private void scheduleQuestion(int number) {
+        events.scheduleAt(
+                Math.max(events.getTimeMicros() + RETRY_MICROS, draws.drawQuestionMicros(roomIndex, number)), () -> {
+                    if (node.hasOpenQuestion(roomId, number - 1)) {
+                        scheduleQuestion(number);
+                        return;
+                    }
+                    QuestionRules rules = draws.workload().question();
+                    node.submitRequest(new HostRequest.OpenQuestion(
+                            roomId,
+                            number,
+                            new QuestionSettings(
+                                    "1",
+                                    rules.windowMicros(),
+                                    rules.minReactionMicros(),
+                                    null,
+                                    null,
+                                    List.of(),
+                                    "00")));
+                    if (number < draws.workload().roundCount()) {
+                        scheduleQuestion(number + 1);
+                    }
+                });
+    }
+
+    private static void scoreRound(Policy.Rule rule, Map<PlayerModel, Response> responses, PolicyResult result) {
+        long closedAt = computeCloseTime(rule, List.copyOf(responses.values()));
+        long closeWaitMicros = closedAt - findLatest(responses.values(), response -> response.inputAt);
         long fastestRankedMicros = PlayerModel.NEVER;
         long fastestRefusedMicros = PlayerModel.NEVER;
-        for (int index = 0; index < players.size(); index++) {
-            Response response = round.responses().get(index);
+        for (Map.Entry<PlayerModel, Response> entry : responses.entrySet()) {
+            PlayerModel player = entry.getKey();
+            Response response = entry.getValue();
+            if (response.rulingDeliveredAt != PlayerModel.NEVER) {
+                result.addWait(closeWaitMicros + response.rulingDeliveredAt - response.rulingSentAt);
+            }
             if (!response.rankable) {
                 continue;
             }
-            boolean refused = response.arrivalAt > closedAt || response.getLinkDelayMicros() > MAX_LINK_DELAY_MICROS;
-            result.addAnswer(players.get(index).isMobile(), response.getLinkDelayMicros(), refused);
+            boolean refused = rule == Policy.Rule.FAIRBUZZ
+                    ? !response.ranked
+                    : response.arrivalAt > closedAt || response.getLinkDelayMicros() > Policy.MAX_LINK_DELAY_MICROS;
+            result.addAnswer(player.isMobile(), response.getLinkDelayMicros(), refused);
             if (refused) {
                 fastestRefusedMicros = Math.min(fastestRefusedMicros, response.reactionMicros);
             } else {
                 fastestRankedMicros = Math.min(fastestRankedMicros, response.reactionMicros);
             }
+            SharedRuling ruling = response.ruling;
+            if (rule == Policy.Rule.FAIRBUZZ
+                    && ruling != null
+                    && player.id.equals(ruling.summary().winner())) {
+                result.addWinner(
+                        !ruling.top().getFirst().flags().isEmpty(),
+                        ruling.summary().winnerVerified());
+            }
         }
         result.addRuling(fastestRefusedMicros != PlayerModel.NEVER, fastestRefusedMicros < fastestRankedMicros);
+    }
+
+    private static long computeCloseTime(Policy.Rule rule, List<Response> responses) {
+        long windowEndAt = responses.getFirst().promptSentAt + responses.getFirst().windowMicros;
+        long latestCloseAt = windowEndAt + Policy.MAX_LINK_DELAY_MICROS;
+        long firstArrivalAt = responses.stream()
+                .filter(response -> response.rankable)
+                .mapToLong(response -> response.arrivalAt)
+                .reduce(latestCloseAt, Math::min);
+        return switch (rule) {
+            case FIRST_ARRIVAL -> firstArrivalAt;
+            case TRAILING_WINDOW -> firstArrivalAt + TRAILING_MICROS;
+            case MEDIAN_RTT ->
+                windowEndAt
+                        + responses.stream()
+                                .mapToLong(response -> response.lastRttMicros)
+                                .sorted()
+                                .toArray()[responses.size() / 2];
+            case WORST_RTT ->
+                Math.min(
+                        latestCloseAt,
+                        windowEndAt
+                                + responses.stream()
+                                        .mapToLong(response -> response.maxRttMicros)
+                                        .reduce(0, Math::max));
+            case ORACLE -> findLatest(responses, response -> response.arrivalAt);
+            case FAIRBUZZ ->
+                responses.stream().mapToLong(response -> response.rulingSentAt).reduce(0, Math::max);
+        };
+    }
+
+    /** Returns the latest {@code time} of the responses that were delayed by at most the cap. */
+    private static long findLatest(Collection<Response> responses, ToLongFunction<Response> time) {
+        return responses.stream()
+                .filter(response -> response.getLinkDelayMicros() <= Policy.MAX_LINK_DELAY_MICROS)
+                .mapToLong(time)
+                .max()
+                .orElse(responses.iterator().next().promptSentAt);
     }
 }

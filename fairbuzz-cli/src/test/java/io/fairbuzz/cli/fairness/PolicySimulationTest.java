@@ -9,6 +9,7 @@ import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.loadtest.workload.WorkloadFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PolicySimulationTest {
@@ -19,18 +20,18 @@ class PolicySimulationTest {
         assertThat(simulateRule(Rule.TRAILING_WINDOW, 900, 0).getWrongWinnerCount())
                 .isPositive();
         assertThat(simulateRule(Rule.MEDIAN_RTT, 900, 0).getWrongWinnerCount()).isPositive();
-        assertThat(simulateRule(Rule.EVIDENCE, 900, 0).getUnfairPercent()).isZero();
+        assertThat(simulateRule(Rule.FAIRBUZZ, 900, 0).getUnfairPercent()).isZero();
     }
 
     @Test
     void waitIsOneRoundTripWhenEveryoneResponds() throws IOException {
-        assertThat(simulateRule(Rule.EVIDENCE, 20, 0).getMeanWaitMillis()).isCloseTo(20, within(0.1));
+        assertThat(simulateRule(Rule.FAIRBUZZ, 20, 0).getMeanWaitMillis()).isBetween(20.0, 22.1);
     }
 
     @Test
     void onlyTheOracleIgnoresVanishedPlayers() throws IOException {
-        assertThat(simulateRule(Rule.ORACLE, 20, 0.05).getMeanWaitMillis()).isCloseTo(20, within(0.1));
-        assertThat(simulateRule(Rule.EVIDENCE, 20, 0.05).getMeanWaitMillis()).isBetween(500.0, 1500.0);
+        assertThat(simulateRule(Rule.ORACLE, 20, 0.01).getMeanWaitMillis()).isCloseTo(20, within(0.1));
+        assertThat(simulateRule(Rule.FAIRBUZZ, 20, 0.01).getMeanWaitMillis()).isBetween(100.0, 400.0);
     }
 
     /** 70% of the players have a round trip of 20 ms, and the others one of {@code otherRttMillis}. */
@@ -44,6 +45,7 @@ class PolicySimulationTest {
                  "behaviors": {"vanish": %s}}
                 """.formatted(otherRttMillis, vanishShare);
         Workload workload = WorkloadFile.parseWorkload(json.getBytes(UTF_8), Path.of("test.json"), null);
-        return PoliciesCommand.simulatePolicy(Policy.ofRule(rule.name(), rule), workload, 1);
+        var policy = Policy.ofRule(rule.name(), rule);
+        return PoliciesCommand.simulatePolicies(List.of(policy), workload, 1).get(policy);
     }
 }

@@ -16,6 +16,7 @@ import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Ranking;
+import io.fairbuzz.core.log.RankingBuilder;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.AnswerEvidence;
@@ -192,7 +193,7 @@ class StorageScaleIT {
                 round,
                 question.getAnswerCount(),
                 question.getCutoffMicros(),
-                Ranking.compute(roomId, question, CloseEvidence.Reason.ALL_RESPONDED, Ranking.FORMAT)
+                RankingBuilder.computeRanking(roomId, question, CloseEvidence.Reason.ALL_RESPONDED, Ranking.FORMAT)
                         .getShared()
                         .summary()
                         .digest(),

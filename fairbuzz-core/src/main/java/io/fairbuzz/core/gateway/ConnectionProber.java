@@ -79,7 +79,7 @@ final class ConnectionProber {
 
     /** Lets a prompt stand in for a ping, which keeps pings out of the burst of answers, unless the last ping is old. Returns the time of the next ping. */
     long postponePing(long promptSentAt, int handle) {
-        if (getUsualRoundTripMicros() > MAX_UNCONFIRMED_ROUND_TRIP_MICROS) {
+        if (controlPings.getUsualRoundTripMicros() > MAX_UNCONFIRMED_ROUND_TRIP_MICROS) {
             // Every sample so far may have met one spike, which would excuse a false report.
             nextPingAt = promptSentAt - Timeouts.MAX_PING_DELAY_MICROS;
         } else if (promptSentAt - lastPingAt < 4 * intervalMicros) {
@@ -87,11 +87,6 @@ final class ConnectionProber {
                     Math.max(nextPingAt, PingSchedule.computeTimeAfterPrompt(promptSentAt, intervalMicros, handle));
         }
         return nextPingAt;
-    }
-
-    /** Returns the shortest round trip so far, or 0 without a control pong. A page script can only lengthen a sample. */
-    long getUsualRoundTripMicros() {
-        return Math.min(controlPings.getMinRoundTripMicros(), estimator.getBaseMicros());
     }
 
     void awaitDisplay(long since) {

@@ -8,7 +8,15 @@ final class ControlPings {
     /** A pong counts as having arrived at most this long after its earliest arrival, so that a pause cannot raise a sample. */
     static final long ARRIVAL_RESOLUTION_MICROS = 25_000;
 
-    private long minRoundTripMicros;
+    private static final int PERIOD_COUNT = 6;
+    /** Longer than a spike, so that a spike cannot raise the samples of all periods. */
+    private static final long PERIOD_MICROS = 10_000_000;
+
+    /** The shortest sample of each of the last periods that have one, as a ring. */
+    private final long[] periodMinimaMicros = new long[PERIOD_COUNT];
+
+    private int periodCount;
+    private long periodEndsAt = Long.MIN_VALUE;
     private int sampleCount;
     private int lastId;
     private boolean pending;
@@ -37,13 +45,23 @@ final class ControlPings {
         answeredPingSentAt = sentEarliest;
         long sampleMicros =
                 Math.max(0, Math.min(arrivedLatest, arrivedEarliest + ARRIVAL_RESOLUTION_MICROS) - sentLatest);
-        minRoundTripMicros = sampleCount++ == 0 ? sampleMicros : Math.min(minRoundTripMicros, sampleMicros);
+        sampleCount++;
+        if (arrivedLatest > periodEndsAt) {
+            periodEndsAt = arrivedLatest + PERIOD_MICROS;
+            periodMinimaMicros[periodCount++ % PERIOD_COUNT] = sampleMicros;
+        }
+        int index = (periodCount - 1) % PERIOD_COUNT;
+        periodMinimaMicros[index] = Math.min(periodMinimaMicros[index], sampleMicros);
         return true;
     }
 
-    /** Returns 0 without a sample. */
-    long getMinRoundTripMicros() {
-        return minRoundTripMicros;
+    /** Returns the shortest round trip of the last one or two minutes, or 0 without a sample. */
+    long getUsualRoundTripMicros() {
+        long minMicros = periodMinimaMicros[0];
+        for (int index = 1; index < Math.min(periodCount, PERIOD_COUNT); index++) {
+            minMicros = Math.min(minMicros, periodMinimaMicros[index]);
+        }
+        return minMicros;
     }
 
     /** Returns when the last answered ping was sent, at the earliest. */

@@ -115,7 +115,7 @@ final class PromptDelivery {
                 allowanceMicros,
                 clock.getStoppedMicros(sentEarliest, submission.arrivedLatest),
                 new ProbeEvidence(
-                        prober.getUsualRoundTripMicros(),
+                        prober.controlPings.getUsualRoundTripMicros(),
                         sole && provedUntil > acknowledgedAt ? provedUntil - acknowledgedAt : Durations.UNKNOWN),
                 kind == Kind.RESUMED,
                 clock.hasStoppedSince(sentEarliest));

@@ -1,7 +1,6 @@
 package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.archive.QuestionResults;
-import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
@@ -50,16 +49,6 @@ public final class Ranking implements QuestionResults {
                         .mapToObj(position -> getResult(position).toRankingEntry())
                         .toList(),
                 winner == null ? null : winner.toRankingEntry());
-    }
-
-    public static Ranking compute(String roomId, Question question, CloseEvidence.Reason closeReason, int format) {
-        return new RankingBuilder(roomId, question, format, closeReason == CloseEvidence.Reason.VOIDED)
-                .buildRanking(closeReason);
-    }
-
-    /** Returns the ranking that the primary built when it proposed {@code ruling}. */
-    public static Ranking compute(LogRecord.Ruling ruling, Question question) {
-        return compute(ruling.roomId(), question, ruling.evidence().reason(), ruling.format());
     }
 
     public SharedRuling getShared() {

@@ -55,6 +55,18 @@ public final class RankingBuilder {
         this.rankedCount = count;
     }
 
+    /** Builds a ranking without steps. */
+    public static Ranking computeRanking(
+            String roomId, Question question, CloseEvidence.Reason closeReason, int format) {
+        return new RankingBuilder(roomId, question, format, closeReason == CloseEvidence.Reason.VOIDED)
+                .buildRanking(closeReason);
+    }
+
+    /** Returns the ranking that the primary built when it proposed {@code ruling}. */
+    public static Ranking computeRanking(LogRecord.Ruling ruling, Question question) {
+        return computeRanking(ruling.roomId(), question, ruling.evidence().reason(), ruling.format());
+    }
+
     /** Processes up to {@code maxAnswerCount} answers in each of the two passes, and returns whether both are complete. */
     public boolean runStep(int maxAnswerCount) {
         for (int count = 0; orderedCount < order.length; count++) {

@@ -61,7 +61,7 @@ public final class ShardState {
 
     /** Applies a committed record and returns whether it took effect. */
     public boolean applyRecord(LogRecord record) {
-        return applyRecord(record, Ranking::compute);
+        return applyRecord(record, RankingBuilder::computeRanking);
     }
 
     /** Like {@link #applyRecord(LogRecord)}. Through {@code ranker}, the primary supplies the ranking that it has computed already. */

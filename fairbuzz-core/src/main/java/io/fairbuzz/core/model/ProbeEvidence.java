@@ -7,7 +7,7 @@ import io.fairbuzz.core.codec.Encodable;
 /**
  * What WebSocket control pings, which a page's script cannot delay, show about one answer.
  *
- * @param usualRoundTripMicros from the pings before the prompt, or 0 without any
+ * @param usualRoundTripMicros the shortest recent round trip, or 0 without any
  * @param holdMicros for how long the client provably had the prompt without having answered, or {@link Durations#UNKNOWN}
  */
 public record ProbeEvidence(long usualRoundTripMicros, long holdMicros) implements Encodable {

@@ -148,7 +148,7 @@ public final class Round {
     /** Call once. No answer or pass may follow. */
     public Ranking buildRanking(CloseEvidence.Reason reason) {
         return rankingBuilder == null || reason == CloseEvidence.Reason.VOIDED
-                ? Ranking.compute(roomId, decided, reason, Ranking.FORMAT)
+                ? RankingBuilder.computeRanking(roomId, decided, reason, Ranking.FORMAT)
                 : rankingBuilder.buildRanking(reason);
     }
 

@@ -46,11 +46,6 @@ public final class DelayEstimator {
         return Math.clamp(predictDelayMicros(now), settings.minAllowanceMicros(), settings.maxLinkDelayMicros());
     }
 
-    /** Returns the shortest round trip, or {@link Long#MAX_VALUE} without a sample. */
-    public long getBaseMicros() {
-        return baseMicros;
-    }
-
     /** Returns the longer of the last two round trips without pauses, or that of a slow link without a sample. */
     public long getRecentRoundTripMicros() {
         return baseMicros == Long.MAX_VALUE ? Timeouts.SLOW_LINK_MICROS : Math.max(lastMinMicros, previousMinMicros);

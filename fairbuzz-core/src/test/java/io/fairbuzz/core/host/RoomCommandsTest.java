@@ -13,6 +13,7 @@ import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Ranking;
+import io.fairbuzz.core.log.RankingBuilder;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.AnswerEvidence;
@@ -216,7 +217,7 @@ class RoomCommandsTest implements PrimaryControl {
     private void ruleQuestion() {
         Question question = state.findOpenQuestion(ROOM, 1);
         var close = new CloseEvidence(CloseEvidence.Reason.ALL_RESPONDED, 1, 1, 0, false);
-        String digest = Ranking.compute(ROOM, question, close.reason(), Ranking.FORMAT)
+        String digest = RankingBuilder.computeRanking(ROOM, question, close.reason(), Ranking.FORMAT)
                 .getShared()
                 .summary()
                 .digest();

@@ -54,7 +54,7 @@ class ShardStateTest {
 
     static Ranking closeQuestion(ShardState state) {
         var question = state.findOpenQuestion(ROOM, 1);
-        var ranking = Ranking.compute(ROOM, question, CLOSE.reason(), Ranking.FORMAT);
+        var ranking = RankingBuilder.computeRanking(ROOM, question, CLOSE.reason(), Ranking.FORMAT);
         assertThat(state.applyRecord(new LogRecord.Ruling(
                         ROOM,
                         1,

@@ -98,7 +98,7 @@ class UnderReportingTest {
     void honestWinnerOfACloseRaceIsNotFlagged(int roundTripMillis, boolean expectedVerified) {
         var winner = shard.joinPlayer(shard.gatewayA, "winner");
         winner.pongDelayMillis = roundTripMillis;
-        shard.advanceMillis(40_000);
+        shard.advanceMillis(120_000);
         shard.openQuestion(1, 600);
         shard.runAfter(251, () -> honest.sendAnswer(251));
         shard.runAfter(250 + roundTripMillis, () -> winner.sendAnswer(250));

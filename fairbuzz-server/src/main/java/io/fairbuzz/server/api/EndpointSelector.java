@@ -25,11 +25,11 @@ public final class EndpointSelector {
     }
 
     public @Nullable String findEndpoint(String nodeId) {
-Member member = cluster.findMember(nodeId);
-return member == null ? null : member.getPlayUrl();
-}
+        Member member = cluster.findMember(nodeId);
+        return member == null ? null : member.getPlayUrl();
+    }
 
-/** Returns the endpoints for the {@code welcome} of a player who is connected to {@code connectedNodeId}. */
+    /** Returns the endpoints for the {@code welcome} of a player who is connected to {@code connectedNodeId}. */
     public List<String> selectEndpoints(String roomId, String connectedNodeId) {
         return addFallbacks(cluster.findMember(connectedNodeId), getReplicas(roomId), roomId.hashCode());
     }

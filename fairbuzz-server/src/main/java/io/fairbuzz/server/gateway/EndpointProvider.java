@@ -2,6 +2,7 @@ package io.fairbuzz.server.gateway;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** Supplies the endpoints of a {@code welcome} or {@code move}. Called on every event loop: must be thread-safe and must not block. */
 @FunctionalInterface
 public interface EndpointProvider {

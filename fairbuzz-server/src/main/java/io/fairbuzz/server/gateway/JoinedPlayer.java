@@ -21,7 +21,6 @@ import io.fairbuzz.protocol.player.ServerMessage;
 import io.fairbuzz.server.auth.PlayerIdentity;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Translates between one connection's wire messages and its session in the core. */
 final class JoinedPlayer implements PlayerListener, PlayerConnection {
@@ -46,7 +45,7 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
     private long receiptDeadlineMicros = Long.MIN_VALUE;
 
     private boolean welcomed;
-    
+
     private long moveSentMicros = Timeouts.NEVER;
 
     JoinedPlayer(
@@ -136,8 +135,8 @@ final class JoinedPlayer implements PlayerListener, PlayerConnection {
     public void sendWelcome() {
         EndpointProvider.Endpoints current = endpoints.getEndpoints(identity.roomId());
         welcomed = true;
-        channel.sendMessage(
-                new ServerMessage.Welcome(identity.roomId(), identity.playerId(), current.urls(), current.ownUrl(), identity.spectator()));
+        channel.sendMessage(new ServerMessage.Welcome(
+                identity.roomId(), identity.playerId(), current.urls(), current.ownUrl(), identity.spectator()));
     }
 
     @Override

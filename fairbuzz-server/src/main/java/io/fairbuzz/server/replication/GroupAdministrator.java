@@ -1,8 +1,8 @@
 package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.Status;
-import io.fairbuzz.core.recovery.Stage;
 import io.fairbuzz.core.recovery.ReplicaReport;
+import io.fairbuzz.core.recovery.Stage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

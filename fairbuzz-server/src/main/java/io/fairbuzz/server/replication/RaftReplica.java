@@ -1,8 +1,8 @@
 package io.fairbuzz.server.replication;
 
 import com.google.protobuf.Message;
-import io.fairbuzz.core.recovery.Stage;
 import io.fairbuzz.core.recovery.ReplicaReport;
+import io.fairbuzz.core.recovery.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.fairbuzz.server.warmup;
 
-import io.fairbuzz.server.gateway.EndpointProvider;
 import io.fairbuzz.server.api.HostApi;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.KeyFile;
@@ -10,6 +9,7 @@ import io.fairbuzz.server.cluster.StaticCluster;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.gateway.ClientPort;
 import io.fairbuzz.server.gateway.ClientPortOptions;
+import io.fairbuzz.server.gateway.EndpointProvider;
 import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
 import io.fairbuzz.server.replication.ReplicationService;

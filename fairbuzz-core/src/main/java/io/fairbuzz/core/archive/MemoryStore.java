@@ -3,7 +3,9 @@ package io.fairbuzz.core.archive;
 import java.util.Arrays;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
+/** A store on the heap, for simulations. */
 public final class MemoryStore implements KeyValueStore {
     private final TreeMap<byte[], byte[]> values = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -14,7 +16,7 @@ public final class MemoryStore implements KeyValueStore {
     }
 
     @Override
-    public byte[] get(byte[] key) {
+    public byte @Nullable [] get(byte[] key) {
         return values.get(key);
     }
 
