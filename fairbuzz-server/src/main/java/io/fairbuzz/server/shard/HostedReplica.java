@@ -163,7 +163,9 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
 
     @Override
     public @Nullable String findLeader() {
-        return getLog().getLeader();
+        // Must not wait for the start, which waits for this thread to load the snapshot.
+        ReplicatedLog log = startedLog.getNow(null);
+        return log == null ? null : log.getLeader();
     }
 
     @Override
