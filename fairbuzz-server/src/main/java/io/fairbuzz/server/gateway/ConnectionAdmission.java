@@ -1,6 +1,7 @@
 package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.server.memory.ConnectionBudget;
+import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * serves health checks and hosts, and can tell further players to try their next endpoint. Thread-safe.
  */
 final class ConnectionAdmission {
+    final ConnectionBudget unsentFrames;
+
     private final int maxConnectionCount;
     private final int evictionThreshold;
     private final int maxProtectedCount;
@@ -29,7 +32,8 @@ final class ConnectionAdmission {
     /** Oldest first. Guarded by {@code this}. */
     private final SequencedSet<Channel> evictableChannels = new LinkedHashSet<>();
 
-    ConnectionAdmission(int maxConnectionCount, MeterRegistry meterRegistry) {
+    ConnectionAdmission(int maxConnectionCount, MemoryLimits limits, MeterRegistry meterRegistry) {
+        this.unsentFrames = new ConnectionBudget("player_frames", limits.playerFrameBytes(), meterRegistry);
         this.maxConnectionCount = maxConnectionCount;
         this.evictionThreshold = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 100);
         this.maxProtectedCount = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 50);

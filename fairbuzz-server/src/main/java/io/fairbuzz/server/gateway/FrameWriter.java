@@ -58,10 +58,11 @@ final class FrameWriter {
             pipelineWrite = null;
             socket.writePrefix(bytes);
         }
-        if (bytes.hasRemaining()) {
+        int byteCount = bytes.remaining();
+        if (byteCount > 0) {
             pipelineWrite =
                     channel.writeAndFlush(copyRemaining(bytes)).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-            owner.closeIfSlowConsumer();
+            owner.limitUnsentBytes(pipelineWrite, byteCount);
         }
     }
 

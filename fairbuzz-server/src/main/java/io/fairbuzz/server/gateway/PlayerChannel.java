@@ -50,6 +50,8 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter implements FrameR
     /** Once true, no frame is read or queued. */
     private boolean closing;
 
+    private int unsentBytes;
+
     // The arrival interval of the input that is being read.
     private long earliestMicros;
     private long latestMicros;
@@ -117,7 +119,12 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter implements FrameR
         notifyClose(false);
     }
 
-    void closeIfSlowConsumer() {
+    /** Applies the node's and the connection's limit to a {@code write} of {@code byteCount} bytes. */
+    void limitUnsentBytes(ChannelFuture write, int byteCount) {
+        if (!write.isDone()) {
+            addUnsentBytes(byteCount);
+            write.addListener(_ -> addUnsentBytes(-byteCount));
+        }
         if (!channel.isWritable() && channel.isActive()) {
             close(CloseCodes.POLICY_VIOLATION, "slow consumer: more than " + MAX_UNSENT_BYTES + " unsent bytes");
         }
@@ -199,6 +206,11 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter implements FrameR
                 close(CloseCodes.POLICY_VIOLATION, "the first frame must be a valid join");
             }
         }
+    }
+
+    private void addUnsentBytes(int byteCount) {
+        unsentBytes += byteCount;
+        admission.unsentFrames.setUsage(channel, unsentBytes);
     }
 
     private void handleMessage(ClientMessage message) {

@@ -55,9 +55,18 @@ final class SocketServer implements AutoCloseable {
             boolean useEpoll,
             Function<GatewayEventLoop, PlayerService> serviceFactory)
             throws IOException {
-        admission = new ConnectionAdmission(options.maxConnectionCount(), options.meterRegistry());
-        anonymousInput = new ConnectionBudget(
-                "anonymous_input", MemoryLimits.DEFAULT.anonymousInputBytes(), options.meterRegistry());
+        this(options, MemoryLimits.DEFAULT, handshakeTimeout, useEpoll, serviceFactory);
+    }
+
+    SocketServer(
+            ClientPortOptions options,
+            MemoryLimits limits,
+            Duration handshakeTimeout,
+            boolean useEpoll,
+            Function<GatewayEventLoop, PlayerService> serviceFactory)
+            throws IOException {
+        admission = new ConnectionAdmission(options.maxConnectionCount(), limits, options.meterRegistry());
+        anonymousInput = new ConnectionBudget("anonymous_input", limits.anonymousInputBytes(), options.meterRegistry());
         eventLoops = createEventLoops(options.eventLoopCount(), useEpoll);
         for (EventExecutor executor : eventLoops) {
             GatewayEventLoop loop = (GatewayEventLoop) executor;

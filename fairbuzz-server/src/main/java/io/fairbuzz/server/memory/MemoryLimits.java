@@ -6,6 +6,7 @@ package io.fairbuzz.server.memory;
  * @param anonymousInputBytes request heads of connections that have shown no credential
  * @param anonymousResponseBytes unsent responses to such connections
  * @param hostResponseBytes unsent responses to connections that have shown an API key
+ * @param playerFrameBytes WebSocket frames that full sockets have not accepted
  * @param requestBodyBytes bodies of unanswered requests; their decoded forms take about 3 times as much again
  * @param openQuestionBytes settings of the open questions of all replicas
  * @param bulkAllocationBytesPerSecond garbage of bulk work; more outruns the collector, which then stalls every thread
@@ -14,6 +15,7 @@ public record MemoryLimits(
         long anonymousInputBytes,
         long anonymousResponseBytes,
         long hostResponseBytes,
+        long playerFrameBytes,
         long requestBodyBytes,
         long openQuestionBytes,
         long bulkAllocationBytesPerSecond) {
@@ -24,7 +26,13 @@ public record MemoryLimits(
 
     private static MemoryLimits fromHeapSize(long heapBytes) {
         return new MemoryLimits(
-                heapBytes / 32, heapBytes / 16, heapBytes / 8, heapBytes / 16, heapBytes / 4, heapBytes / 4);
+                heapBytes / 32,
+                heapBytes / 16,
+                heapBytes / 8,
+                heapBytes / 8,
+                heapBytes / 16,
+                heapBytes / 4,
+                heapBytes / 4);
     }
 
     /** Returns how much of {@code limitBytes} may be in use once an item is added: large items leave half to small ones. */

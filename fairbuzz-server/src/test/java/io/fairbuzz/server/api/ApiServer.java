@@ -34,7 +34,8 @@ import java.util.function.Function;
 final class ApiServer implements ShardClient, AutoCloseable {
     static final String ROOM_ID = "r1-0123456789abcdef";
     static final String ROOM_PATH = "/v1/rooms/" + ROOM_ID;
-    static final MemoryLimits LIMITS = new MemoryLimits(4 << 20, 8 << 20, 16 << 20, 8 << 20, 32 << 20, Long.MAX_VALUE);
+    static final MemoryLimits LIMITS =
+            new MemoryLimits(4 << 20, 8 << 20, 16 << 20, 16 << 20, 8 << 20, 32 << 20, Long.MAX_VALUE);
 
     final KeyFile keys = KeyFile.generate();
     final ClientSecurity security = ClientSecurity.fromKeys(keys);

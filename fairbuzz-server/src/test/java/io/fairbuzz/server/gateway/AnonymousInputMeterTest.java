@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.memory.ConnectionBudget;
+import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class AnonymousInputMeterTest {
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private final ConnectionBudget budget = new ConnectionBudget("input", 100_000, meters);
-    private final ConnectionAdmission admission = new ConnectionAdmission(100, meters);
+    private final ConnectionAdmission admission = new ConnectionAdmission(100, MemoryLimits.DEFAULT, meters);
 
     @Test
     void closesTheOldestAnonymousConnectionWithALargeHead() {

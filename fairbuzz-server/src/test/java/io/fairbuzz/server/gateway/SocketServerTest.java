@@ -11,6 +11,7 @@ import io.fairbuzz.protocol.player.ClientMessageCodec;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -59,6 +60,7 @@ class SocketServerTest {
     /** By connection, the first iteration of the loop in which it was counted. Confined to the loop. */
     private final List<Integer> acceptIterations = new ArrayList<>();
 
+    private MemoryLimits limits = MemoryLimits.DEFAULT;
     private int iterationCount;
     private SimpleMeterRegistry meters;
     private SocketServer server;
@@ -198,6 +200,25 @@ class SocketServerTest {
         }
         assertThat(messageCount).isBetween(4, 500);
         assertThat(slowClient.readCloseCode()).isEqualTo(CloseCodes.POLICY_VIOLATION);
+    }
+
+    @Test
+    void evictsSlowConsumerAtTheBudgetOfTheNode() throws Exception {
+        server.close();
+        limits = new MemoryLimits(1 << 20, 0, 0, 20_000, 0, 0, 0);
+        startServer(1000, Duration.ofSeconds(30));
+        joinPlayer();
+        PlayerChannel channel = channels.take();
+        ServerMessage message = new ServerMessage.FrameError("padding", "x".repeat(16_000));
+        while (normalClosures.isEmpty()) {
+            loop.submit(() -> channel.writeFrame(new OutboundFrame.Message(message)))
+                    .get();
+        }
+        assertThat(meters.get("fairbuzz.gateway.evictions")
+                        .tag("budget", "player_frames")
+                        .counter()
+                        .count())
+                .isPositive();
     }
 
     @Test
@@ -378,7 +399,7 @@ class SocketServerTest {
                 useTls ? TestTls::getServerContext : null,
                 SocketServerTest::addHttpHandler,
                 meters);
-        server = new SocketServer(options, handshakeTimeout, useEpoll, eventLoop -> {
+        server = new SocketServer(options, limits, handshakeTimeout, useEpoll, eventLoop -> {
             loop = eventLoop;
             return new RecordingService();
         });

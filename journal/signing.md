@@ -1,0 +1,26 @@
+# Signed certificates
+
+## Problem
+
+A ruling's digest is a plain hash, so an edited ruling with a recomputed digest passed `fairbuzz verify`. Nothing tied a
+ruling to its prompt, its answer key or later judgements. A ruling's URL must keep its bytes, and no round may wait.
+
+## Options
+
+Only the chosen ones were built.
+
+| Decision | Chosen | Rejected |
+|---|---|---|
+| When to sign | On read, on a separate route. Old rulings get certificates too, and a rotation rewrites nothing. Ed25519 is deterministic, so all nodes return equal bytes | At the close: 4,000 signatures inside a burst, and a new stored format |
+| Unit | One certificate for a question, with all its judgements | One for each judgement: a holder could omit one from the middle |
+| Format | Compact JWS and a JWK Set. The verifier checks the received bytes | Signed canonical JSON: each client would have to reproduce the numbers and escapes of any prompt |
+| Key | SHA-256 of a prefix and a secret of the keys file, as the Ed25519 seed. Without `signing_keys`, the secret is `stamp_key`, which every 0.1.0 cluster has and no backend needs | A key in the control group: a cluster restored from a backup would lose it |
+
+300 concurrent reads of a certificate took 0.2 to 0.3 s together on a node with one worker thread.
+
+## Limits
+
+- A certificate has no time. One read before a judgement stays valid, so an auditor needs the one read after the room's close.
+- It attests what the cluster stores at the read. Whoever holds the keys file can sign anything.
+- `verify` without `--keys` still exits 0 for a consistent ruling, so that scripts written for 0.1.0 keep working. It prints
+  `signature=unchecked` and a warning.
