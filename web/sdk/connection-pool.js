@@ -14,6 +14,7 @@ const MAX_JOIN_TIMEOUT_MS = 8000;
 const INITIAL_UNPROBED_DIAL_DELAY_MS = 4000;
 /** Exceeds the 120 s for which Firefox remembers a failed handshake. */
 const MAX_UNPROBED_DIAL_DELAY_MS = 128_000;
+const RACE_DELAY_MS = 1000;
 const SLOW_HANDSHAKE_MS = 600;
 
 const CLOSE_CODE_LEAVE = 1000;
@@ -52,6 +53,7 @@ export class ConnectionPool {
   #joinTimeoutMs = INITIAL_JOIN_TIMEOUT_MS;
   #unprobedDialDelayMs = INITIAL_UNPROBED_DIAL_DELAY_MS;
   #lastHandshakeMs = 0;
+  #lastDialAtMs = 0;
   /** @type {Map<Connection, number>} The first ping of each connection since the last dial or open question. */
   #firstPingTimesMs = new Map();
   #lastCheckAtMs = performance.now();
@@ -105,8 +107,12 @@ export class ConnectionPool {
       this.#discardConnections((connection) => connection.isMoving);
     }
     const demand = this.#getDemand();
-    if (demand === 'none') this.#prober.cancelProbes();
-    else this.#startAttemptWhenDue(demand === 'standby');
+    if (demand === 'none') {
+      this.#prober.cancelProbes();
+      this.#raceHandshakeWhenDue();
+    } else {
+      this.#startAttemptWhenDue(demand === 'standby');
+    }
 
     if (this.#connections.some((connection) => connection.isWelcomed && !this.#isOverdue(connection))) {
       this.#setState('connected');
@@ -120,6 +126,16 @@ export class ConnectionPool {
     const healthy = this.#listHealthyConnections();
     if (healthy.length === 0) return 'active';
     return this.#usesStandby() && healthy.length === 1 && healthy[0].isWelcomed ? 'standby' : 'none';
+  }
+
+  /** A hung handshake is indistinguishable from a slow link's, so another endpoint is dialed beside it. */
+  #raceHandshakeWhenDue() {
+    if (this.#listHealthyConnections().some((connection) => connection.isOpen)) return;
+    if (this.#connections.length >= MAX_CONNECTION_COUNT || performance.now() - this.#lastDialAtMs < RACE_DELAY_MS)
+      return;
+    const endpoint = this.#listCandidates(true).find((candidate) => !this.#endpoints.hasFailed(candidate));
+    // The browser may queue this handshake behind the hung one, so it must not postpone the probes.
+    if (endpoint) this.#addConnection(endpoint, 0);
   }
 
   #usesStandby() {
@@ -157,9 +173,9 @@ export class ConnectionPool {
     }
   }
 
-  /** @param {boolean} isForStandby */
-  #listCandidates(isForStandby) {
-    return this.#endpoints.listCandidates().filter((endpoint) => !isForStandby || !this.#isInUse(endpoint));
+  /** @param {boolean} requiresUnused */
+  #listCandidates(requiresUnused) {
+    return this.#endpoints.listCandidates().filter((endpoint) => !requiresUnused || !this.#isInUse(endpoint));
   }
 
   /** @param {string} endpoint */
@@ -194,14 +210,25 @@ export class ConnectionPool {
   #dialEndpoint(endpoint, { isOverdue = false } = {}) {
     if (this.#listener.isReplaced()) return this.stop('replaced');
     this.#prober.cancelProbes();
+    const previousConnections = this.#connections;
     this.#freeConnectionSlot();
+    if (previousConnections.some((closed) => !closed.isWelcomed && !this.#connections.includes(closed))) {
+      // With a fixed timeout, no join would complete while the link or the server's queue is slower than that.
+      this.#joinTimeoutMs = Math.min(2 * this.#joinTimeoutMs, MAX_JOIN_TIMEOUT_MS);
+    }
+    this.#addConnection(endpoint, isOverdue ? 0 : this.#joinTimeoutMs);
+  }
+
+  /**
+   * @param {string} endpoint
+   * @param {number} handshakeTimeoutMs
+   */
+  #addConnection(endpoint, handshakeTimeoutMs) {
+    this.#lastDialAtMs = performance.now();
     this.#endpoints.recordUse(endpoint);
     /** @type {Connection} */
-    const connection = new Connection(endpoint, isOverdue ? 0 : this.#joinTimeoutMs, {
-      onOpen: () => {
-        this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
-        connection.send(this.#listener.createJoin());
-      },
+    const connection = new Connection(endpoint, handshakeTimeoutMs, {
+      onOpen: () => this.#handleOpen(connection),
       onJoin: () => this.#handleJoin(performance.now() - connection.dialedAtMs),
       onMessage: (message) => this.#handleMessage(connection, message),
       onClose: (code, reason) => this.#handleClose(connection, code, reason),
@@ -221,6 +248,19 @@ export class ConnectionPool {
       .filter((connection) => connection !== lastActive)
       .sort((left, right) => left.overdueAtMs - right.overdueAtMs);
     this.#discardConnections((connection) => connection === longestOverdue);
+  }
+
+  /** @param {Connection} connection */
+  #handleOpen(connection) {
+    this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
+    connection.overdueAtMs = connection.dialedAtMs + this.#joinTimeoutMs;
+    connection.send(this.#listener.createJoin());
+    // Losing a race is not a failure of the endpoint.
+    for (const other of this.#connections) {
+      if (!other.isOpen) other.close(CLOSE_CODE_KEEP_SEAT);
+    }
+    this.#connections = this.#connections.filter((other) => other.isOpen);
+    this.#applyPolicy();
   }
 
   /** @param {number} durationMs The time from the dial to the welcome. */
@@ -264,8 +304,6 @@ export class ConnectionPool {
     for (const connection of this.#connections.filter(predicate)) {
       connection.close(CLOSE_CODE_KEEP_SEAT);
       this.#removeConnection(connection);
-      // With a fixed timeout, no join would complete while the link or the server's queue is slower than that.
-      if (!connection.isWelcomed) this.#joinTimeoutMs = Math.min(2 * this.#joinTimeoutMs, MAX_JOIN_TIMEOUT_MS);
     }
   }
 

@@ -29,13 +29,13 @@ export class Connection {
 
   /**
    * @param {string} endpoint
-   * @param {number} joinTimeoutMs
+   * @param {number} handshakeTimeoutMs
    * @param {ConnectionListener} listener Never called synchronously.
    */
-  constructor(endpoint, joinTimeoutMs, listener) {
+  constructor(endpoint, handshakeTimeoutMs, listener) {
     /** The dialed URL, which may be a load balancer's, until the welcome names the serving node's own. */
     this.endpoint = endpoint;
-    this.overdueAtMs = this.dialedAtMs + joinTimeoutMs;
+    this.overdueAtMs = this.dialedAtMs + handshakeTimeoutMs;
     try {
       this.#socket = new WebSocket(endpoint);
     } catch (error) {

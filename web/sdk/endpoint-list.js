@@ -1,8 +1,11 @@
 const EXCLUSION_MS = 5000;
+/** Firefox delays a handshake by less than 1 s after this many failures, and a probe can cost 3 round trips. */
+const FAILURE_COUNT_THRESHOLD = 3;
 
 /**
  * The sequence numbers order the events of all endpoints; 0 means never.
  * @typedef {object} EndpointHistory
+ * @property {number} failureCount Since the session's last completed join.
  * @property {number} useSequence
  * @property {number} failureSequence
  * @property {number} exclusionSequence
@@ -17,7 +20,6 @@ export class EndpointList {
   /** @type {Map<string, EndpointHistory>} */
   #histories = new Map();
   #sequence = 0;
-  #welcomeSequence = 0;
 
   /**
    * @param {string[]} configuredUrls
@@ -45,11 +47,11 @@ export class EndpointList {
   }
 
   /**
-   * Whether a join or probe of `url` has failed since the session's last completed join.
+   * Whether joins or probes of `url` have failed repeatedly since the session's last completed join.
    * @param {string} url
    */
   hasFailed(url) {
-    return this.#getHistory(url).failureSequence > this.#welcomeSequence;
+    return this.#getHistory(url).failureCount >= FAILURE_COUNT_THRESHOLD;
   }
 
   /** @param {string} url */
@@ -59,11 +61,13 @@ export class EndpointList {
 
   /** @param {string} url */
   recordFailure(url) {
-    this.#getHistory(url).failureSequence = ++this.#sequence;
+    const history = this.#getHistory(url);
+    history.failureCount++;
+    history.failureSequence = ++this.#sequence;
   }
 
   recordWelcome() {
-    this.#welcomeSequence = ++this.#sequence;
+    for (const history of this.#histories.values()) history.failureCount = 0;
   }
 
   /**
@@ -91,7 +95,7 @@ export class EndpointList {
   #getHistory(url) {
     let history = this.#histories.get(url);
     if (!history) {
-      history = { useSequence: 0, failureSequence: 0, exclusionSequence: 0, excludedUntilMs: 0 };
+      history = { failureCount: 0, useSequence: 0, failureSequence: 0, exclusionSequence: 0, excludedUntilMs: 0 };
       this.#histories.set(url, history);
     }
     return history;

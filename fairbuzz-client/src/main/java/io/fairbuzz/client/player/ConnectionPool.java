@@ -17,6 +17,7 @@ final class ConnectionPool implements SessionConnection.Owner {
     private static final long NEVER = Long.MAX_VALUE;
     private static final long LOCAL_LAG_CHECK_MICROS = 500_000;
     private static final long MIN_PROOF_INTERVAL_MICROS = 1_000_000;
+    private static final long RACE_DELAY_MICROS = 1_000_000;
     private static final long SLOW_HANDSHAKE_MICROS = 600_000;
 
     /** Covers TCP, TLS, the upgrade and the join on a 900 ms link. */
@@ -57,6 +58,7 @@ final class ConnectionPool implements SessionConnection.Owner {
     private long joinTimeoutMicros = INITIAL_JOIN_TIMEOUT_MICROS;
     private long unprobedDialDelayMicros = INITIAL_UNPROBED_DIAL_DELAY_MICROS;
     private long lastHandshakeMicros;
+    private long lastDialMicros;
     private long timerMicros = NEVER;
     private boolean stopped;
 
@@ -132,6 +134,15 @@ final class ConnectionPool implements SessionConnection.Owner {
     public void onOpen(SessionConnection connection, long handshakeMicros) {
         lastHandshakeMicros = handshakeMicros;
         connection.sendMessage(join);
+        for (SessionConnection other : List.copyOf(connections)) {
+            if (!other.isOpen) {
+                other.close(CloseCodes.GOING_AWAY);
+                connections.remove(other);
+            }
+        }
+        long nowMicros = scheduler.getTimeMicros();
+        connection.overdueMicros = nowMicros - handshakeMicros + joinTimeoutMicros;
+        applyPolicy(nowMicros);
     }
 
     @Override
@@ -185,6 +196,7 @@ final class ConnectionPool implements SessionConnection.Owner {
         Demand demand = getDemand(nowMicros);
         if (demand == Demand.NONE) {
             prober.cancelProbes();
+            armTimer(raceHandshakeIfDue(nowMicros));
         } else {
             armTimer(startAttemptIfDue(demand == Demand.STANDBY, nowMicros));
         }
@@ -219,6 +231,27 @@ final class ConnectionPool implements SessionConnection.Owner {
             }
         }
         return demand;
+    }
+
+    /**
+     * A hung handshake is indistinguishable from a slow link's, so another endpoint is dialed beside it. Returns the
+     * time at which the next such dial may be due.
+     */
+    private long raceHandshakeIfDue(long nowMicros) {
+        if (connections.get(connections.size() - 1).isOpen
+                || connections.size() >= PlayerProtocol.MAX_CONNECTIONS_PER_SESSION
+                || hasConnection(connection -> connection.isOpen && connection.isHealthy(nowMicros))) {
+            return NEVER;
+        }
+        if (nowMicros >= lastDialMicros + RACE_DELAY_MICROS) {
+            List<String> candidates = listCandidates(true, nowMicros);
+            candidates.removeIf(endpoints::hasFailed);
+            if (candidates.isEmpty()) {
+                return endpoints.findNextExpiryMicros(nowMicros);
+            }
+            addConnection(candidates.get(0), nowMicros, true);
+        }
+        return lastDialMicros + RACE_DELAY_MICROS;
     }
 
     private boolean usesStandby() {
@@ -259,9 +292,9 @@ final class ConnectionPool implements SessionConnection.Owner {
         }
     }
 
-    private List<String> listCandidates(boolean isForStandby, long nowMicros) {
+    private List<String> listCandidates(boolean requiresUnused, long nowMicros) {
         List<String> candidates = endpoints.listCandidates(nowMicros);
-        candidates.removeIf(endpoint -> isForStandby && isInUse(endpoint));
+        candidates.removeIf(endpoint -> requiresUnused && isInUse(endpoint));
         return candidates;
     }
 
@@ -290,7 +323,17 @@ final class ConnectionPool implements SessionConnection.Owner {
 
     private void dialEndpoint(String endpoint, long nowMicros, boolean isOverdue) {
         prober.cancelProbes();
+        List<SessionConnection> previousConnections = List.copyOf(connections);
         freeConnectionSlot();
+        if (previousConnections.stream().anyMatch(closed -> !closed.isWelcomed && !connections.contains(closed))) {
+            // With a fixed timeout, no join would complete while the link or the server is slower than that.
+            joinTimeoutMicros = Math.min(2 * joinTimeoutMicros, MAX_JOIN_TIMEOUT_MICROS);
+        }
+        addConnection(endpoint, nowMicros, isOverdue);
+    }
+
+    private void addConnection(String endpoint, long nowMicros, boolean isOverdue) {
+        lastDialMicros = nowMicros;
         endpoints.recordUse(endpoint);
         connections.forEach(SessionConnection::clearPings);
         SessionConnection connection =
@@ -336,10 +379,6 @@ final class ConnectionPool implements SessionConnection.Owner {
             if (predicate.test(connection)) {
                 connection.close(closeCode);
                 removeConnection(connection);
-                if (!connection.isWelcomed) {
-                    // With a fixed timeout, no join would complete while the link or the server is slower than that.
-                    joinTimeoutMicros = Math.min(2 * joinTimeoutMicros, MAX_JOIN_TIMEOUT_MICROS);
-                }
             }
         }
     }

@@ -10,6 +10,7 @@ import java.util.Set;
 
 /** A session's endpoints, and the recent results of connecting to each. */
 final class EndpointList {
+    private static final int FAILURE_COUNT_THRESHOLD = 3;
     private static final long EXCLUSION_MICROS = 5_000_000;
 
     private final Map<String, History> histories = new HashMap<>(4);
@@ -57,9 +58,10 @@ final class EndpointList {
         return expiryMicros;
     }
 
-    /** Returns whether a join or probe of {@code url} has failed since the session's last completed join. */
+    /** Returns whether joins or probes of {@code url} have failed repeatedly since the session's last completed join. */
     boolean hasFailed(String url) {
-        return getHistory(url).failureSequence > welcomeSequence;
+        History history = getHistory(url);
+        return history.failureSequence > welcomeSequence && history.failureCount >= FAILURE_COUNT_THRESHOLD;
     }
 
     void recordUse(String url) {
@@ -67,7 +69,9 @@ final class EndpointList {
     }
 
     void recordFailure(String url) {
-        getHistory(url).failureSequence = ++sequence;
+        History history = getHistory(url);
+        history.failureCount = history.failureSequence > welcomeSequence ? history.failureCount + 1 : 1;
+        history.failureSequence = ++sequence;
     }
 
     void recordWelcome() {
@@ -95,6 +99,7 @@ final class EndpointList {
 
     /** The sequence numbers order the events of all endpoints; 0 means never. */
     private static final class History {
+        int failureCount;
         long useSequence;
         long failureSequence;
         long exclusionSequence;

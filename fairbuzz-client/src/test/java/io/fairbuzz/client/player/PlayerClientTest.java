@@ -48,9 +48,9 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
     void reconnectsAnswersAndLeaves(Transport transport) throws Exception {
         startServerAndClient(transport, "127.0.0.1");
         server.enqueue(new MockResponse().setResponseCode(502));
-        enqueueClose(CloseCodes.INVALID_TOKEN); // For the probe, which sends no join and so is not closed.
+        server.enqueue(new MockResponse().setResponseCode(502));
         enqueueClose(CloseCodes.TRY_NEXT_ENDPOINT);
-        enqueueClose(CloseCodes.INVALID_TOKEN); // For the probe after the refused join.
+        enqueueClose(CloseCodes.INVALID_TOKEN); // For the probe after the third failure, which sends no join.
         server.enqueue(new MockResponse().withWebSocketUpgrade(new WebSocketListener() {
             @Override
             public void onMessage(WebSocket socket, String text) {
