@@ -8,7 +8,8 @@ import io.fairbuzz.core.timing.Timeouts;
 
 /** The probes of one connection, which are its pings and prompts: which are unanswered, and what their round trips predict. */
 final class ConnectionProber {
-    private static final long MAX_UNCONFIRMED_ROUND_TRIP_MICROS = 120_000;
+
+    private static final long CONFIRMATION_PING_DELAY_MICROS = 200_000;
 
     final DelayEstimator estimator = new DelayEstimator();
     final ControlPings controlPings = new ControlPings();
@@ -59,7 +60,9 @@ final class ConnectionProber {
             timedSentLatest = sentLatest;
         }
         nextPingAt = lastPingAt + intervalMicros;
-        schedule.recordPing(sentLatest);
+        if (!clock.isSilent()) {
+            schedule.recordPing(sentLatest);
+        }
         clock.setPingInterval(intervalMicros);
         awaitPong(sentLatest);
         return lastPingId;
@@ -77,14 +80,18 @@ final class ConnectionProber {
         return PingSchedule.roundUpToGroup(nextPingAt);
     }
 
-    /** Lets a prompt stand in for a ping, which keeps pings out of the burst of answers, unless the last ping is old. Returns the time of the next ping. */
-    long postponePing(long promptSentAt, int handle) {
-        if (controlPings.getUsualRoundTripMicros() > MAX_UNCONFIRMED_ROUND_TRIP_MICROS) {
-            // Every sample so far may have met one spike, which would excuse a false report.
-            nextPingAt = promptSentAt - Timeouts.MAX_PING_DELAY_MICROS;
-        } else if (promptSentAt - lastPingAt < 4 * intervalMicros) {
+    /** Lets a prompt stand in for a ping, which keeps pings out of the burst of answers, unless the last ping is old. */
+    void postponePing(long promptSentAt, int handle) {
+        if (promptSentAt - lastPingAt < 4 * intervalMicros && !controlPings.isUnconfirmed()) {
             nextPingAt =
                     Math.max(nextPingAt, PingSchedule.computeTimeAfterPrompt(promptSentAt, intervalMicros, handle));
+        }
+    }
+
+    /** Pings a slow connection often until its usual round trip is confirmed. Returns the time of the next ping. */
+    long expediteConfirmation(long now) {
+        if (controlPings.isUnconfirmed()) {
+            nextPingAt = Math.min(nextPingAt, now + CONFIRMATION_PING_DELAY_MICROS);
         }
         return nextPingAt;
     }

@@ -8,6 +8,11 @@ final class ControlPings {
     /** A pong counts as having arrived at most this long after its earliest arrival, so that a pause cannot raise a sample. */
     static final long ARRIVAL_RESOLUTION_MICROS = 25_000;
 
+    /** Samples within this time may all have met one handoff, which would excuse a false report. */
+    private static final long MAX_SPIKE_MICROS = 2_500_000;
+    /** The longest usual round trip that such samples establish. */
+    private static final long MAX_UNCONFIRMED_MICROS = 120_000;
+
     private static final int PERIOD_COUNT = 6;
     /** Longer than a spike, so that a spike cannot raise the samples of all periods. */
     private static final long PERIOD_MICROS = 10_000_000;
@@ -15,6 +20,8 @@ final class ControlPings {
     /** The shortest sample of each of the last periods that have one, as a ring. */
     private final long[] periodMinimaMicros = new long[PERIOD_COUNT];
 
+    private long firstSampleAt;
+    private boolean confirmed;
     private int periodCount;
     private long periodEndsAt = Long.MIN_VALUE;
     private int sampleCount;
@@ -26,7 +33,11 @@ final class ControlPings {
 
     /** Returns whether the text ping {@code id} gets a control ping. */
     boolean isDue(int id, boolean responseAwaited) {
-        return !pending && (responseAwaited || sampleCount < MIN_SAMPLE_COUNT || id - lastId >= REFRESH_PERIOD);
+        return !pending
+                && (responseAwaited
+                        || sampleCount < MIN_SAMPLE_COUNT
+                        || isUnconfirmed()
+                        || id - lastId >= REFRESH_PERIOD);
     }
 
     void recordPing(int id, long earliest, long latest) {
@@ -45,7 +56,8 @@ final class ControlPings {
         answeredPingSentAt = sentEarliest;
         long sampleMicros =
                 Math.max(0, Math.min(arrivedLatest, arrivedEarliest + ARRIVAL_RESOLUTION_MICROS) - sentLatest);
-        sampleCount++;
+        firstSampleAt = sampleCount++ == 0 ? sentLatest : firstSampleAt;
+        confirmed |= sampleCount >= MIN_SAMPLE_COUNT && arrivedEarliest - firstSampleAt > MAX_SPIKE_MICROS;
         if (arrivedLatest > periodEndsAt) {
             periodEndsAt = arrivedLatest + PERIOD_MICROS;
             periodMinimaMicros[periodCount++ % PERIOD_COUNT] = sampleMicros;
@@ -57,6 +69,14 @@ final class ControlPings {
 
     /** Returns the shortest round trip of the last one or two minutes, or 0 without a sample. */
     long getUsualRoundTripMicros() {
+        return isUnconfirmed() ? MAX_UNCONFIRMED_MICROS : getMinSampleMicros();
+    }
+
+    boolean isUnconfirmed() {
+        return !confirmed && getMinSampleMicros() > MAX_UNCONFIRMED_MICROS;
+    }
+
+    private long getMinSampleMicros() {
         long minMicros = periodMinimaMicros[0];
         for (int index = 1; index < Math.min(periodCount, PERIOD_COUNT); index++) {
             minMicros = Math.min(minMicros, periodMinimaMicros[index]);

@@ -103,6 +103,7 @@ public final class PlayerSession {
     public void onControlPong(int id, long arrivedEarliest, long arrivedLatest) {
         if (open && prober.controlPings.recordPong(id, arrivedEarliest, arrivedLatest)) {
             clock.recordFrame(arrivedLatest);
+            timer.scheduleNoLaterThan(prober.expediteConfirmation(arrivedLatest));
             if (delivery != null) {
                 delivery.recordPong(id, arrivedLatest);
             }
@@ -218,7 +219,7 @@ public final class PlayerSession {
         if (open && findDelivery(question.getNumber()) == null) {
             long sentEarliest = clock.readClock();
             sendPrompt(question, recipient.eligible(), Durations.UNKNOWN);
-            long nextPingAt = prober.postponePing(sentEarliest, handle);
+            prober.postponePing(sentEarliest, handle);
             boolean displayExpected = recipient.eligible() && (delivery == null || delivery.displayed);
             delivery = new PromptDelivery(
                     question,
@@ -228,7 +229,6 @@ public final class PlayerSession {
                     clock.readClock());
             delivery.displayExpected = displayExpected;
             startDeadline(delivery, recipient.eligible());
-            timer.scheduleNoLaterThan(nextPingAt);
         }
     }
 

@@ -167,7 +167,8 @@ public final class HostQueries {
         PlayerResult result = archive.findResult(header, playerId);
         return result == null
                 ? new HostReply.AnswerState(PlayerOutcome.NO_ANSWER, false, false, null, null, header.evidence())
-                : new ListedAnswer(result, archive.findLateAnswer(roomId, number, playerId)).toState(header.evidence());
+                : HostReply.AnswerState.of(
+                        new ListedAnswer(result, archive.findLateAnswer(roomId, number, playerId)), header.evidence());
     }
 
     private QueryStep readFeed(HostRequest.GetFeed request) {

@@ -12,6 +12,7 @@ import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.RulingSummary;
@@ -105,6 +106,17 @@ public sealed interface HostReply extends Encodable {
             @Nullable JudgedAnswer lateAnswer,
             @Nullable CloseEvidence close)
             implements HostReply {
+        public static AnswerState of(ListedAnswer answer, CloseEvidence close) {
+            PlayerResult result = answer.result();
+            return new AnswerState(
+                    result.toOutcome(),
+                    result.eligible(),
+                    result.passed(),
+                    result.judged(),
+                    answer.lateAnswer(),
+                    close);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(6)

@@ -3,17 +3,12 @@ package io.fairbuzz.core.host;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
-import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerResult;
 import org.jspecify.annotations.Nullable;
 
 /** One player's part in a ruled question. */
 public record ListedAnswer(PlayerResult result, @Nullable JudgedAnswer lateAnswer) implements Encodable {
-    public HostReply.AnswerState toState(CloseEvidence close) {
-        return new HostReply.AnswerState(
-                result.toOutcome(), result.eligible(), result.passed(), result.judged(), lateAnswer, close);
-    }
 
     public static ListedAnswer read(BinaryReader reader) {
         return new ListedAnswer(PlayerResult.read(reader), reader.readOptional(JudgedAnswer::read));

@@ -1,6 +1,7 @@
 package io.fairbuzz.core.presence;
 
 import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.timing.EndpointFailures;
 import io.fairbuzz.core.timing.PathClock;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayList;
@@ -26,10 +27,10 @@ public final class Presence<C extends ConnectionState> {
         DISCONNECTED
     }
 
-    private static final long SAME_FAILURE_MICROS = 300_000;
     private static final long WINDOW_CHECK_INTERVAL_MICROS = 200_000;
 
     private final PathClock clock;
+    private final EndpointFailures failures;
     private final long awayTimeoutMicros;
     private final long reconnectMicros;
     /** Oldest first. */
@@ -39,14 +40,16 @@ public final class Presence<C extends ConnectionState> {
     private long waitStartedAt;
     private long waitMicros;
     private long lostAt;
-    private long restartableUntil;
+    /** The last endpoint failure that has extended the wait. It is {@link Timeouts#NEVER} for a wait that none extends. */
+    private long appliedFailureAt;
     /** The question whose deadline had passed before the wait began, or 0. */
     private int settledQuestion;
 
     private long disconnectedAt;
 
-    public Presence(PathClock clock, RoomSettings settings, long now) {
+    public Presence(PathClock clock, EndpointFailures failures, RoomSettings settings, long now) {
         this.clock = clock;
+        this.failures = failures;
         this.awayTimeoutMicros = settings.maxLinkDelayMicros();
         this.reconnectMicros = Math.max(Timeouts.RECONNECT_ALLOWANCE_MICROS, settings.maxLinkDelayMicros());
         this.disconnectedAt = now;
@@ -102,7 +105,8 @@ public final class Presence<C extends ConnectionState> {
 
     public void awaitReconnect(long now) {
         startWait(reconnectMicros, now);
-        restartableUntil = now + Timeouts.WALL_TIME_LIMIT_MICROS;
+        lostAt = now;
+        appliedFailureAt = Long.MIN_VALUE;
     }
 
     /** Sets the question whose deadline has passed on {@code connection}; 0 withdraws that. */
@@ -124,7 +128,8 @@ public final class Presence<C extends ConnectionState> {
         long remainingMicros = waiting && heardAt <= lostAt ? getRemainingMicros(now) : 0;
         long stoppedMicros = Math.min(clock.getStoppedMicros(heardAt, now), reconnectMicros);
         if (remainingMicros <= 0) {
-            restartableUntil = now;
+            lostAt = now;
+            appliedFailureAt = Timeouts.NEVER;
         }
         startWait(Math.max(remainingMicros, stoppedMicros), now);
     }
@@ -133,11 +138,13 @@ public final class Presence<C extends ConnectionState> {
      * Ends the reconnect wait if it is over, and returns the time of the next check.
      *
      * @param windowOpen whether a new session could still answer. A reload takes longer than a reconnect, so the away timeout then follows the wait.
-     * @param endpointFailedAt when an endpoint last failed. That may have broken the client's attempt, so the wait starts again, with time to notice.
      */
-    public long checkTimeouts(long now, boolean windowOpen, long endpointFailedAt) {
-        if (waiting && endpointFailedAt > waitStartedAt + SAME_FAILURE_MICROS && endpointFailedAt < restartableUntil) {
-            waitStartedAt = endpointFailedAt;
+    public long checkTimeouts(long now, boolean windowOpen) {
+        long failedAt = waiting ? failures.findOtherFailure(lostAt) : Long.MIN_VALUE;
+        if (waiting && failedAt > appliedFailureAt) {
+            // The client's attempt may have met that failure, and must then time out before the next one starts.
+            appliedFailureAt = failedAt;
+            waitStartedAt = Math.max(lostAt, failedAt);
             waitMicros = reconnectMicros + Timeouts.JOIN_TIMEOUT_MICROS;
         }
         long remainingMicros = waiting ? getRemainingMicros(now) : 0;
@@ -164,7 +171,6 @@ public final class Presence<C extends ConnectionState> {
         waiting = micros > 0;
         waitStartedAt = now;
         waitMicros = micros;
-        lostAt = now;
         settledQuestion = 0;
     }
 }

@@ -70,7 +70,7 @@ final class Primary {
             if (pipeline.isStalled(now)) {
                 clock.getPathClock().recordDisturbance(now - Timeouts.COMMIT_STALL_MICROS, now);
             }
-            monitor.recordEndpointFailure(ages.findLastReplicaFailure(now));
+            monitor.failures.recordFailure(ages.findLastReplicaFailure(now));
             monitor.checkEndpoints(streams.checkStreams(now), environment.isAcceptingPlayers(), now);
         }
         hostCommands.runTimers(now);

@@ -88,6 +88,7 @@ final class Roster {
         players.put(player.id, player);
         if (!seat.away()) {
             monitor.addPresentPlayers(1);
+            monitor.failures.recordUnknownHistory(now);
             player.presence.awaitReconnect(now);
         }
         refreshPresence(player, now);
@@ -146,7 +147,7 @@ final class Roster {
         if (player.spectator || player.removed) {
             return;
         }
-        long nextCheckAt = player.presence.checkTimeouts(now, now < windowEndsAt, monitor.getEndpointFailedAt());
+        long nextCheckAt = player.presence.checkTimeouts(now, now < windowEndsAt);
         if (now >= player.presence.getSeatExpiryTime()) {
             if (player.awaitedQuestion == 0) {
                 releaseSeat(player);
@@ -168,7 +169,7 @@ final class Roster {
         return new Player(
                 playerId,
                 spectator,
-                new Presence<>(clock.getPathClock(), settings, now),
+                new Presence<>(clock.getPathClock(), monitor.failures, settings, now),
                 timers,
                 player -> refreshPresence(player, clock.readClock()));
     }

@@ -1,6 +1,7 @@
 package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.link.GatewayStatus;
+import io.fairbuzz.core.timing.EndpointFailures;
 import io.fairbuzz.core.timing.PathClock;
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.core.timing.Timeouts;
@@ -13,12 +14,14 @@ final class ShardMonitor {
     private static final int PLAYERS_PER_USUAL_DISCONNECT = 20;
     private static final long MASS_DISCONNECT_MICROS = 500_000;
 
+    final EndpointFailures failures = new EndpointFailures();
+
     private final PathClock clock;
     /** The seated players who are not away. */
     private int presentPlayerCount;
 
     private long checkedAt;
-    private long endpointFailedAt = Long.MIN_VALUE;
+
     private long disconnectsCountedUntil = Long.MIN_VALUE;
     private int disconnectCount;
     private int impairedGatewayCount;
@@ -40,17 +43,8 @@ final class ShardMonitor {
             disconnectCount = 0;
         }
         if (++disconnectCount >= MASS_DISCONNECT_COUNT + presentPlayerCount / PLAYERS_PER_USUAL_DISCONNECT) {
-            recordEndpointFailure(now);
+            failures.recordFailure(now);
         }
-    }
-
-    void recordEndpointFailure(long failedAt) {
-        endpointFailedAt = Math.max(endpointFailedAt, failedAt);
-    }
-
-    /** Returns the start of the last failure that can have broken a connection attempt. */
-    long getEndpointFailedAt() {
-        return endpointFailedAt;
     }
 
     /** Records the time since the last call if an endpoint delays joins, or if no endpoint hears any client. */
@@ -71,7 +65,7 @@ final class ShardMonitor {
                     reception == SilenceMonitor.Reception.PARTIAL || reception == SilenceMonitor.Reception.NONE ? 1 : 0;
         }
         if (impairedCount > impairedGatewayCount) {
-            recordEndpointFailure(now);
+            failures.recordFailure(now);
         }
         impairedGatewayCount = impairedCount;
         if (joinsDelayed || (!anyClientHeard && presentPlayerCount > 0)) {

@@ -21,6 +21,9 @@ public final class SilenceMonitor {
 
     private static final int MIN_SILENT_COUNT = 2;
     private static final double MIN_SILENT_SHARE = 0.02;
+    /** About one standard deviation of the count of independent silences, for each square root of the connection count. */
+    private static final double COINCIDENCE_FACTOR = 0.15;
+
     private static final double USUAL_COUNT_FACTOR = 2;
     private static final double USUAL_COUNT_TIME_CONSTANT_MICROS = 120_000_000;
 
@@ -160,7 +163,9 @@ public final class SilenceMonitor {
     }
 
     private int getSilentCountThreshold() {
-        return MIN_SILENT_COUNT + (int) ((MIN_SILENT_SHARE + USUAL_COUNT_FACTOR * usualSilentShare) * connectionCount);
+        return MIN_SILENT_COUNT
+                + (int) ((MIN_SILENT_SHARE + USUAL_COUNT_FACTOR * usualSilentShare) * connectionCount
+                        + COINCIDENCE_FACTOR * Math.sqrt(connectionCount));
     }
 
     /** In the usual share, a disturbance counts as only slightly more than usual. */

@@ -12,7 +12,7 @@ public final class Timeouts {
     /** A question ends this long after the latest undisturbed deadline, whoever is still awaited. */
     public static final long WALL_TIME_LIMIT_MICROS = 60_000_000;
     /** A new primary cannot measure for how long the shard had none. */
-    public static final long ASSUMED_FAILOVER_MICROS = 1_000_000;
+    public static final long ASSUMED_FAILOVER_MICROS = 500_000;
     /** A seat without a connection is released after this long. */
     public static final long SEAT_EXPIRY_MICROS = 300_000_000;
     /** A connection is closed when a ping has been unanswered for this long. */

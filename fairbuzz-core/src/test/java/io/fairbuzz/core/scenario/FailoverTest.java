@@ -334,7 +334,7 @@ class FailoverTest {
         var reloaded = reloadDuringRestart();
         shard.advanceMillis(1000);
         shard.restartFromSnapshot();
-        shard.advanceMillis(8300);
+        shard.advanceMillis(11_800);
         assertThat(reloaded.frames).containsExactly("welcome", "ruling 1 winner=first NO_ANSWER");
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.JudgedRuling;
 import io.fairbuzz.core.host.ListedAnswer;
 import io.fairbuzz.core.host.ListedQuestion;
@@ -118,7 +119,7 @@ final class QuestionDocuments {
     }
 
     static PlayerAnswer describeAnswer(ListedAnswer answer, CloseEvidence close) {
-        AnswerReport report = AnswerReports.createReport(answer.toState(close));
+        AnswerReport report = AnswerReports.createReport(HostReply.AnswerState.of(answer, close));
         return new PlayerAnswer(
                 answer.result().playerId(),
                 report.status(),
