@@ -18,12 +18,10 @@ public interface ReplicaEnvironment {
     void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet);
 
     /** Sends a packet, which may be lost, to the shard's replica on {@code nodeId}. */
-    default void sendToReplica(String nodeId, GatewayPacket packet) {}
+    void sendToReplica(String nodeId, GatewayPacket packet);
 
     /** Returns a random number that changes whenever {@link #readClock} may have another origin. */
-    default long getClockId() {
-        return 0;
-    }
+    long getClockId();
 
     /** Returns the node that this replica believes to be the leader. */
     @Nullable

@@ -16,6 +16,7 @@ import io.fairbuzz.server.storage.RocksStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -42,6 +43,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
     final OpenQuestionBudget questionBudget;
     final LongPolls longPolls = new LongPolls();
 
+    private final long clockId = new SecureRandom().nextLong();
     private final int shard;
     private final Services services;
 
@@ -159,6 +161,16 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
     @Override
     public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {
         services.router().sendToGateway(nodeId, shard, gatewayId, packet);
+    }
+
+    @Override
+    public void sendToReplica(String nodeId, GatewayPacket packet) {
+        services.router().sendToReplica(nodeId, shard, 0, packet);
+    }
+
+    @Override
+    public long getClockId() {
+        return clockId;
     }
 
     @Override

@@ -16,10 +16,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries link packets between this node's gateways and replicas and those of other nodes. Local packets are not encoded. */
+/** Carries stream packets between this node's gateways and replicas and those of other nodes. Local packets are not encoded. */
 public final class LinkRouter {
     private static final Logger LOG = LoggerFactory.getLogger(LinkRouter.class);
-    private static final int WIRE_VERSION = 1;
+    private static final int WIRE_VERSION = 2;
 
     /** Receives a gateway's packets on a transport or shard thread. It must not block, and may drop a packet if its queue is full. */
     public interface GatewayInbox {
@@ -67,11 +67,7 @@ public final class LinkRouter {
 
             @Override
             public void sendPacket(String nodeId, int shard, GatewayPacket packet) {
-                if (nodeId.equals(localNodeId)) {
-                    deliverToReplica(nodeId, shard, gatewayId, packet);
-                } else {
-                    transport.send(nodeId, MessageType.GATEWAY_TO_SHARD, encodePacket(shard, gatewayId, packet));
-                }
+                sendToReplica(nodeId, shard, gatewayId, packet);
             }
         };
     }
@@ -87,6 +83,14 @@ public final class LinkRouter {
 
     void unregisterReplica(int shard) {
         replicas.remove(shard);
+    }
+
+    void sendToReplica(String nodeId, int shard, long gatewayId, GatewayPacket packet) {
+        if (nodeId.equals(localNodeId)) {
+            deliverToReplica(nodeId, shard, gatewayId, packet);
+        } else {
+            transport.send(nodeId, MessageType.GATEWAY_TO_SHARD, encodePacket(shard, gatewayId, packet));
+        }
     }
 
     void sendToGateway(String nodeId, int shard, long gatewayId, ReplicaPacket packet) {
@@ -114,7 +118,7 @@ public final class LinkRouter {
     private void registerReceiver(MessageType type, Receiver receiver) {
         transport.registerMessageHandler(type, (fromNodeId, payload) -> {
             try {
-                BinaryReader reader = new BinaryReader(payload).requireVersion("a link packet", WIRE_VERSION);
+                BinaryReader reader = new BinaryReader(payload).requireVersion("a stream packet", WIRE_VERSION);
                 receiver.receivePacket(fromNodeId, reader.readInt(), reader.readLong(), reader);
             } catch (MalformedDataException exception) {
                 LOG.error("Dropped a {} packet from node {}: {}", type, fromNodeId, exception.getMessage());
