@@ -19,6 +19,7 @@ export function installExample(workDirectory) {
     '.gitignore',
     'LICENSE',
     'package.json',
+    'index.*',
     'web',
     'examples',
   ];
