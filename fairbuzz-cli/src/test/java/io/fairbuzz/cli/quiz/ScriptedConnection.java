@@ -17,7 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** One player connection that answers pings, records all frames, and otherwise sends only what a test dictates. */
-final class ScriptedConnection implements WebSocket.Listener {
+public final class ScriptedConnection implements WebSocket.Listener {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     final CompletableFuture<Integer> closeCode = new CompletableFuture<>();
@@ -27,7 +27,7 @@ final class ScriptedConnection implements WebSocket.Listener {
     private final StringBuilder fragments = new StringBuilder();
     private CompletableFuture<WebSocket> lastWrite;
 
-    static ScriptedConnection joinRoom(HttpClient client, PlayerGrant grant, int endpointIndex, String sessionId)
+    public static ScriptedConnection joinRoom(HttpClient client, PlayerGrant grant, int endpointIndex, String sessionId)
             throws InterruptedException {
         ScriptedConnection connection = sendJoin(client, grant, endpointIndex, sessionId);
         connection.awaitFrame("welcome", 0);
@@ -56,7 +56,7 @@ final class ScriptedConnection implements WebSocket.Listener {
                 choice));
     }
 
-    synchronized void sendFrame(Map<String, ?> frame) {
+    public synchronized void sendFrame(Map<String, ?> frame) {
         lastWrite = lastWrite.thenCompose(socket -> socket.sendText(new String(HostJson.encode(frame), UTF_8), true));
     }
 

@@ -6,8 +6,14 @@ import io.fairbuzz.cli.Main;
 import io.fairbuzz.cli.backup.BackupFile;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.cli.quiz.ScriptedConnection;
+import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.protocol.host.Ruling;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +34,7 @@ class StoredFormatIT {
     }
 
     @Test
+    @Tag("slow")
     void formatOneServesTheSameBytesAndResumesItsOpenQuestion() throws Exception {
         StoredFixture fixture = new StoredFixture("stored-format-1");
         fixture.extractCluster(directory);
@@ -35,8 +42,7 @@ class StoredFormatIT {
         try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1));
                 var client = StoredFixture.connectClient(cluster)) {
             fixture.assertSameResponses(client);
-            assertThat(client.awaitRuling(fixture.listRoomIds().getFirst(), 3)
-                            .get()
+            assertThat(finishQuestion(client, fixture.listRoomIds().getFirst(), 3)
                             .ranking())
                     .extracting(entry -> entry.playerId())
                     .startsWith("zoë 🎉")
@@ -54,7 +60,7 @@ class StoredFormatIT {
             fixture.assertSameResponses(client);
             assertThat(fixture.listRoomIds()).hasSize(2);
             for (String roomId : fixture.listRoomIds()) {
-                var ranking = client.awaitRuling(roomId, 6).get().ranking();
+                var ranking = finishQuestion(client, roomId, 6).ranking();
                 assertThat(ranking)
                         .extracting(entry -> entry.playerId())
                         .startsWith("zoë 🎉", "understated")
@@ -62,6 +68,22 @@ class StoredFormatIT {
                 assertThat(ranking.get(0).flags()).isEmpty();
                 assertThat(ranking.get(1).flags()).containsExactly("unexplained_delay");
             }
+        }
+    }
+
+    /** The player who had not responded returns and passes. */
+    private static Ruling finishQuestion(HostClient client, String roomId, int question) throws Exception {
+        HttpClient httpClient = HttpClient.newHttpClient();
+        try {
+            ScriptedConnection.joinRoom(
+                            httpClient,
+                            client.createTokens(roomId, List.of("late")).get().getFirst(),
+                            0,
+                            "fixture-session")
+                    .sendFrame(Map.of("type", "pass", "question", question));
+            return client.awaitRuling(roomId, question).get();
+        } finally {
+            httpClient.shutdownNow();
         }
     }
 

@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  * One decision in a shard's log. Tags and field order are part of the stored format.
  */
 public sealed interface LogRecord extends Encodable {
+    /** The protocol version that every supported release reads. */
+    int BASE_PROTOCOL_VERSION = 2;
+
+    /** Returns the protocol version that a replica needs for this record. A record of a later version must override it. */
+    default int getProtocolVersion() {
+        return BASE_PROTOCOL_VERSION;
+    }
 
     /**
      * Creates the seat, or gives it to a new session.

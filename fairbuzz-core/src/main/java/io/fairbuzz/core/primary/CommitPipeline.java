@@ -58,6 +58,11 @@ final class CommitPipeline {
     }
 
     void proposeRecord(LogRecord record) {
+        // This stops one primary. Once committed, the record would stop every replica that cannot read it.
+        if (record.getProtocolVersion() > environment.getProtocolVersion()) {
+            throw new IllegalStateException(record.getClass().getSimpleName() + " needs protocolVersion="
+                    + record.getProtocolVersion() + ", but some member reads only " + environment.getProtocolVersion());
+        }
         if (openEntry == null) {
             openEntry = LogEntry.startEntry(term);
             openEntryDueAt = environment.readClock() + LAZY_DELAY_MICROS;

@@ -2,6 +2,7 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.link.GatewayPacket;
 import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RefusalReason;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,11 @@ public interface ReplicaEnvironment {
 
     /** Proposes an entry. The entries of {@code term} commit in order without gaps, or its leadership ends. */
     void appendEntry(long term, byte[] entry);
+
+    /** Returns the protocol version that every member reads. A primary must not propose a record of a later one. */
+    default int getProtocolVersion() {
+        return LogRecord.BASE_PROTOCOL_VERSION;
+    }
 
     /** Sends a packet, which may be lost. */
     void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet);

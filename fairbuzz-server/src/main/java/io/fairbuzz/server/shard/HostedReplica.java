@@ -20,6 +20,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
             LinkRouter router,
             ShardMetrics metrics,
             BooleanSupplier acceptingPlayers,
+            IntSupplier protocolVersion,
             LongSupplier openQuestionLimitBytes) {}
 
     final ShardThread thread;
@@ -178,6 +180,11 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
         // Must not wait for the start, which waits for this thread to load the snapshot.
         ReplicatedLog log = startedLog.getNow(null);
         return log == null ? null : log.getLeader();
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        return services.protocolVersion().getAsInt();
     }
 
     @Override

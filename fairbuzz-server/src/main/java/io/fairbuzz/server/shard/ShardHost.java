@@ -55,6 +55,7 @@ public final class ShardHost implements AutoCloseable {
                 router,
                 new ShardMetrics(registry),
                 acceptingPlayers,
+                cluster::getProtocolVersion,
                 () -> MemoryLimits.DEFAULT.openQuestionBytes() / Math.max(1, replicas.size()));
         Gauge.builder(
                         "fairbuzz.shard.queue.depth",

@@ -1,0 +1,69 @@
+package io.fairbuzz.core.primary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.log.LogEntry;
+import io.fairbuzz.core.log.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecordVersionTest implements ReplicaEnvironment {
+    private final List<LogRecord> appendedRecords = new ArrayList<>();
+    private int clusterVersion;
+
+    @Test
+    void recordIsWrittenOnlyOnceEveryMemberReadsIt() {
+        CommitPipeline pipeline = new CommitPipeline(this, 1);
+        LogRecord record = new LogRecord.RemovePlayer("room", "player");
+
+        clusterVersion = record.getProtocolVersion() - 1;
+        assertThatThrownBy(() -> pipeline.proposeRecord(record))
+                .hasMessageContaining("RemovePlayer needs protocolVersion=2");
+        clusterVersion++;
+        pipeline.proposeRecord(record);
+        pipeline.expediteCommit();
+        pipeline.flush(0);
+
+        assertThat(appendedRecords).containsExactly(record);
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        return clusterVersion;
+    }
+
+    @Override
+    public void appendEntry(long term, byte[] entry) {
+        appendedRecords.addAll(LogEntry.decode(entry).records());
+    }
+
+    @Override
+    public long getClockId() {
+        return 0;
+    }
+
+    @Override
+    public void sendToReplica(String nodeId, GatewayPacket packet) {}
+
+    @Override
+    public long readClock() {
+        return 0;
+    }
+
+    @Override
+    public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {}
+
+    @Override
+    public String findLeader() {
+        return null;
+    }
+
+    @Override
+    public boolean isAcceptingPlayers() {
+        return true;
+    }
+}
