@@ -29,6 +29,7 @@ final class AnswerRecorder {
     private final Simulator simulator;
     private long arrivedAt;
     private boolean passSent;
+    private boolean promptedOnOneConnection;
     private boolean awaitingReply;
     private PlayerOutcome hostOutcome;
 
@@ -45,6 +46,7 @@ final class AnswerRecorder {
 
     void recordPrompt(ServerMessage.Prompt prompt, long writtenAt, long delayMicros) {
         if (record.promptReadAt == 0) {
+            promptedOnOneConnection = player.countServerConnections() == 1;
             record.promptReadAt = writtenAt;
             record.promptDelayUs = delayMicros;
             record.displayedAt = simulator.getTime();
@@ -140,6 +142,7 @@ final class AnswerRecorder {
                 sentAt, record.displayedAt == 0 ? question.record.ruledAt : record.displayedAt);
         record.uplinkDelayUs += player.link.sumStallMicros(record.inputAt, record.replyReadAt);
         if (record.reply != null
+                && promptedOnOneConnection
                 && !record.newSession
                 && question.listFaults().isEmpty()
                 && player.hadOneConnection(sentAt - Fault.RECOVERY_MICROS, record.replyReadAt)) {

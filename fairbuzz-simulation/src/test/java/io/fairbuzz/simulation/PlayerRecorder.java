@@ -63,6 +63,15 @@ final class PlayerRecorder {
                         == 1;
     }
 
+    /** Includes the connections that the client has abandoned without a close. */
+    long countServerConnections() {
+        return room.cluster.nodes.stream()
+                .filter(Node::isRunning)
+                .flatMap(node -> node.process.sockets.stream())
+                .filter(socket -> socket.client.player == this && socket.client.joinSent)
+                .count();
+    }
+
     void recordConnect(ClientSocket socket) {
         sockets.add(socket);
         if (reconnectCause == null) {
@@ -73,8 +82,13 @@ final class PlayerRecorder {
     /** Starts an interruption, which the next welcome ends. */
     void recordDisconnect(Interruption.Cause cause) {
         if (reconnectCause != Interruption.Cause.ABSENCE) {
+            // After a silent loss, the server sees no close.
+            Interruption.Cause nextCause =
+                    reconnectCause == Interruption.Cause.SILENT_LOSS && cause == Interruption.Cause.CLOSE
+                            ? reconnectCause
+                            : cause;
             endReconnection(simulator.getTime() - reconnectStartedAt);
-            reconnectCause = cause;
+            reconnectCause = nextCause;
             reconnectStartedAt = simulator.getTime();
         }
     }

@@ -112,6 +112,7 @@ final class QuestionRecorder {
                 summary.winnerVerified(),
                 RulingFrames.formatName(summary.closeReason()),
                 ranking);
+        record.mayHaveMetFault = !listFaults().isEmpty();
         answers.values().forEach(AnswerRecorder::completeRecord);
         Check.P3_ROUND_TRIP_IS_BOUNDED.require(
                 listFaults().size() > 1

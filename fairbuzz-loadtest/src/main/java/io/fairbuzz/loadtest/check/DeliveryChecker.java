@@ -39,13 +39,14 @@ record DeliveryChecker(RuledQuestion question, Findings findings) {
         }
     }
 
-    /** A room does not wait for an excluded player, so any interruption can outlast the question. */
+    /** A room does not wait for an excluded player, so any fault or interruption can outlast the question. */
     private boolean mayMissPrompt(PlayerRound round) {
         return round.isExcluded()
-                && wasInterrupted(
-                        round.player(),
-                        question.promptedAt(),
-                        Math.max(question.closedAt(), round.record().rulingReadAt));
+                && (question.record().mayHaveMetFault
+                        || wasInterrupted(
+                                round.player(),
+                                question.promptedAt(),
+                                Math.max(question.closedAt(), round.record().rulingReadAt)));
     }
 
     private static boolean wasInterrupted(PlayerRecord player, long fromAt, long toAt) {

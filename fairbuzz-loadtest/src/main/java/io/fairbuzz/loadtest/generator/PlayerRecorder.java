@@ -46,7 +46,9 @@ final class PlayerRecorder implements LinkObserver {
                     Interruption.ofStall(injectedDisconnectAt, nowMicros, nowMicros - injectedDisconnectAt));
         }
         injectedDisconnectAt = nowMicros;
-        disconnectCause = cause;
+        if (disconnectCause != Interruption.Cause.SILENT_LOSS) {
+            disconnectCause = cause;
+        }
     }
 
     void recordLeave() {

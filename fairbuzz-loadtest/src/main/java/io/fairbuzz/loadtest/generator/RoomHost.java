@@ -96,6 +96,7 @@ final class RoomHost {
             QuestionRecord question = new QuestionRecord();
             history.questions.add(question);
             question.round = history.questions.size();
+            question.mayHaveMetFault = !draws.workload().faults().isEmpty();
             question.scheduledAt = startAt + draws.drawQuestionMicros(history.roomIndex, question.round);
             Runnable task = () -> {
                 question.sendLagUs = RunClock.getTimeMicros() - question.scheduledAt;

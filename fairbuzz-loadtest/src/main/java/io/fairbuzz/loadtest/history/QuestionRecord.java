@@ -25,6 +25,9 @@ public final class QuestionRecord {
     public int round;
     public long scheduledAt;
 
+    /** Whether an injected fault may have been active during the question. */
+    public boolean mayHaveMetFault;
+
     /** The generator's scheduling delay. */
     public volatile long sendLagUs;
 
