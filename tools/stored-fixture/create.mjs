@@ -100,7 +100,9 @@ async function playGame() {
       tied.sendAnswer(question, 200),
       understated.sendAnswer(question, 125, { delayMs: 1100 }),
       refused.sendAnswer(question, 20),
-      question === 2 ? late.sendAnswer(question, 110, { delayMs: 5500 }) : question < OPEN_QUESTION && late.sendPass(question),
+      question === 2
+        ? late.sendAnswer(question, 110, { delayMs: 5500 })
+        : question < OPEN_QUESTION && late.sendPass(question),
       ...extraPlayers.map((player, index) => player.sendAnswer(question, 300 + index)),
     ]);
     if (question === OPEN_QUESTION) break;
@@ -139,8 +141,18 @@ try {
 
   fs.mkdirSync(outputDirectory, { recursive: true });
   fs.copyFileSync(backupFile, path.join(outputDirectory, 'backup.zip'));
-  fs.writeFileSync(path.join(outputDirectory, 'responses.json'), `${JSON.stringify(Object.fromEntries(responses), null, 1)}\n`);
-  execFileSync('tar', ['-czf', path.join(outputDirectory, 'data.tar.gz'), '--exclude=store', '-C', nodeDirectory, 'data']);
+  fs.writeFileSync(
+    path.join(outputDirectory, 'responses.json'),
+    `${JSON.stringify(Object.fromEntries(responses), null, 1)}\n`,
+  );
+  execFileSync('tar', [
+    '-czf',
+    path.join(outputDirectory, 'data.tar.gz'),
+    '--exclude=store',
+    '-C',
+    nodeDirectory,
+    'data',
+  ]);
 } finally {
   launcher.kill();
   await launcherExit;
