@@ -1,37 +1,37 @@
-import { existsSync } from 'node:fs';
-import { delimiter, join } from 'node:path';
+import { availableParallelism } from 'node:os';
 import { defineConfig } from '@playwright/test';
-
-function findChromium() {
-  const path = (process.env.PATH ?? '')
-    .split(delimiter)
-    .map((directory) => join(directory, 'chromium'))
-    .find(existsSync);
-  if (!path) throw new Error('chromium is not on PATH: install it, or set FAIRBUZZ_CHROMIUM to its executable');
-  return path;
-}
+import { CHROMIUM_ARGUMENTS, findBrowser, FIREFOX_PREFERENCES } from './test/browser/support/browsers.js';
 
 export default defineConfig({
   testDir: 'test/browser',
-  // The tests share one cluster, and some of them kill or pause its nodes.
-  workers: 1,
+  globalSetup: './test/browser/support/build-server.js',
+  // Each worker has its own cluster, because some tests kill or pause nodes.
+  workers: Math.min(3, Math.ceil(availableParallelism() / 6)),
   forbidOnly: true,
   reporter: 'list',
   timeout: 120_000,
   expect: { timeout: 20_000 },
-  use: {
-    actionTimeout: 20_000,
-    screenshot: 'only-on-failure',
-    launchOptions: {
-      executablePath: process.env.FAIRBUZZ_CHROMIUM ?? findChromium(),
-      args: [
-        '--disable-gpu',
-        '--disable-quic',
-        '--disable-background-networking',
-        '--disable-component-update',
-        '--disable-sync',
-      ],
-      ignoreDefaultArgs: ['--disable-background-timer-throttling'],
+  use: { actionTimeout: 20_000, screenshot: 'only-on-failure' },
+  projects: [
+    {
+      name: 'chromium',
+      use: {
+        launchOptions: {
+          executablePath: findBrowser('chromium'),
+          args: CHROMIUM_ARGUMENTS,
+          ignoreDefaultArgs: ['--disable-background-timer-throttling'],
+        },
+      },
     },
-  },
+    {
+      name: 'firefox',
+      testIgnore: ['package.spec.js', 'answer-binding.spec.js'],
+      use: {
+        browserName: 'firefox',
+        // Drives an unpatched Firefox over WebDriver BiDi. Playwright 1.65 and later send a command that ESR 153 lacks.
+        channel: 'moz-firefox',
+        launchOptions: { executablePath: findBrowser('firefox'), firefoxUserPrefs: FIREFOX_PREFERENCES },
+      },
+    },
+  ],
 });

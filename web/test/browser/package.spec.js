@@ -67,7 +67,7 @@ test('the packed SDK plays behind nginx after an idle period of three proxy time
   const nginx = spawn('nginx', ['-p', siteDirectory, '-c', 'nginx.conf', '-e', 'stderr'], { stdio: 'inherit' });
   await once(nginx, 'spawn');
   try {
-    const player = new PlayerPage(page);
+    const player = await PlayerPage.create(page);
     await expect(() => page.goto(`http://${address}/`)).toPass();
     await expect(page.locator('#message')).toHaveText('Joined as ada');
     await page.waitForTimeout(IDLE_SECONDS * 1000);

@@ -19,7 +19,7 @@ test('a reload at every stage and a double click leave one answer and no better 
   await ada.reloadPage();
   await expect(ada.outcome).toContainText('Answer saved');
   await expect(ada.buzzer).toBeDisabled();
-  await bo.tapPass();
+  await bo.tapButton('Pass');
   const { ranking } = await room.waitForRuling();
   await ada.reloadPage();
 
@@ -39,9 +39,9 @@ test('a reload on a link that became slower gives no better time', async ({ room
   await ada.reloadPage();
   await ada.buzzer.hover();
   const minReactionMs = performance.now() - displayedAtMs;
-  await ada.buzzer.tap();
+  await ada.tapButton('Buzz');
   await expect(ada.outcome).toContainText('Answer saved');
-  await bo.tapPass();
+  await bo.tapButton('Pass');
 
   expect((await room.waitForRuling()).ranking[0].reaction_us).toBeGreaterThan(minReactionMs * 1000);
 });
@@ -52,7 +52,7 @@ test('an answer that was lost in transit is delivered after a reload', async ({ 
   await room.openQuestion();
   await ada.buzzer.hover();
   link.isDropping = true;
-  await ada.buzzer.tap();
+  await ada.tapButton('Buzz');
   await expect(ada.outcome).toContainText('Sending');
   await sleep(100);
   link.isDropping = false;
@@ -75,11 +75,11 @@ for (const scope of ['tab', 'device']) {
     await sleep(1000);
     const second =
       scope === 'tab'
-        ? await new PlayerPage(await first.page.context().newPage()).joinRoom(first.page.url())
+        ? await (await PlayerPage.create(await first.page.context().newPage())).joinRoom(first.page.url())
         : await joinPlayer('ada', cluster.nodes[1].http_url);
 
     await expect(first.connection).toHaveText('Playing elsewhere');
-    await expect(first.buzzer).toBeDisabled();
+    await expect(first.buzzer).toBeHidden();
     const minReactionMs = performance.now() - displayedAtMs;
     await second.tapBuzzer(100);
 
@@ -91,7 +91,8 @@ for (const scope of ['tab', 'device']) {
   });
 }
 
-test('a hidden tab is timed from the receipt of the prompt', async ({ browser, room }) => {
+test('a hidden tab is timed from the receipt of the prompt', async ({ browser, browserName, room }) => {
+  test.skip(browserName !== 'chromium', 'UnmanagedTab needs the DevTools protocol');
   const tab = await UnmanagedTab.open(browser, await room.createJoinUrl('ada'));
   await expect.poll(() => tab.getText('connection')).toBe('Connected');
   await tab.hide();
@@ -111,7 +112,15 @@ test('a hidden tab is timed from the receipt of the prompt', async ({ browser, r
   await tab.close();
 });
 
-test('a frozen tab does not delay the room past its deadline, and catches up', async ({ browser, room }) => {
+test('a frozen tab does not delay the room past its deadline, and catches up', async ({
+  browser,
+  browserName,
+  room,
+  joinPlayer,
+}) => {
+  test.skip(browserName !== 'chromium', 'UnmanagedTab needs the DevTools protocol');
+  // A node that hears no player at all suspects its own outage, and waits longer.
+  const bo = await joinPlayer('bo');
   const tab = await UnmanagedTab.open(browser, await room.createJoinUrl('ada'));
   await expect.poll(() => tab.getText('connection')).toBe('Connected');
   await tab.hide();
@@ -129,6 +138,7 @@ test('a frozen tab does not delay the room past its deadline, and catches up', a
   await expect.poll(() => tab.getText('prompt')).toBe('Prompt 2');
   await tab.evaluate('new Promise(requestAnimationFrame)');
   await tab.pressSpace();
+  await bo.tapButton('Pass');
   expect((await room.waitForRuling()).winner).toBe('ada');
   await tab.close();
 });

@@ -6,6 +6,7 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { expect } from '@playwright/test';
+import { getClusterBasePort } from './ports.js';
 /** @import { ChildProcess } from 'node:child_process' */
 
 export const REPOSITORY_DIRECTORY = join(import.meta.dirname, '../../../..');
@@ -34,12 +35,14 @@ export class Cluster {
       '--data-dir',
       this.#dataDirectory,
       '--base-port',
-      process.env.FAIRBUZZ_BASE_PORT ?? '0',
+      `${getClusterBasePort()}`,
     ];
     const launcher = spawn(join(REPOSITORY_DIRECTORY, 'bin/fairbuzz'), args, {
       stdio: ['ignore', 'ignore', 'inherit'],
     });
     this.#processes.push(launcher);
+    // An interrupted run can exit without calling stop().
+    process.once('exit', () => this.#processes.forEach((child) => child.kill()));
     const manifestPath = join(this.#dataDirectory, 'cluster.json');
     while (!existsSync(manifestPath)) {
       if (launcher.exitCode !== null) throw new Error(`cluster start exited with code ${launcher.exitCode}`);
@@ -65,6 +68,8 @@ export class Cluster {
       this.#processes.push(child);
       await once(child, 'spawn');
       node.pid = /** @type {number} */ (child.pid);
+    }
+    for (const node of this.nodes) {
       await expect(async () => expect((await fetch(`${node.http_url}/readyz`)).status).toBe(200)).toPass();
     }
   }
@@ -82,6 +87,7 @@ export class Cluster {
     for (let attemptCount = 1; ; attemptCount++) {
       const response = await fetch(`${node?.http_url}/v1/${path}`, { method, headers, body: JSON.stringify(body) });
       const text = await response.text();
+      if (response.status === 204) return undefined;
       if ([200, 201].includes(response.status)) return JSON.parse(text);
       if (![202, 503].includes(response.status) || attemptCount === MAX_ATTEMPT_COUNT) {
         throw new Error(`${method} /v1/${path} returned status ${response.status}: ${text}`);

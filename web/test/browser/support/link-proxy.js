@@ -1,13 +1,16 @@
 import { once } from 'node:events';
 import { connect, createServer } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { allocateServerPort } from './ports.js';
 /** @import { AddressInfo, Server, Socket } from 'node:net' */
 
-/** A loopback TCP proxy that delays or drops bytes in both directions. */
+/** A loopback TCP proxy that delays or drops bytes in both directions. A new connection costs one round trip. */
 export class LinkProxy {
   origin = '';
   oneWayDelayMs = 0;
   isDropping = false;
+  /** @type {string[]} Such as `GET /play` and `200`, in the order of their sending. */
+  httpLog = [];
   /** @type {Socket[]} */
   #sockets = [];
   #server = createServer({ noDelay: true });
@@ -17,8 +20,8 @@ export class LinkProxy {
     const { hostname, port } = new URL(targetUrl);
     this.#server.on('connection', (client) => {
       const upstream = connect({ host: hostname, port: Number(port), noDelay: true });
-      this.#forwardData(client, upstream);
-      this.#forwardData(upstream, client);
+      this.#forwardData(client, upstream, performance.now() + 2 * this.oneWayDelayMs);
+      this.#forwardData(upstream, client, 0);
     });
     this.origin = `http://127.0.0.1:${await listenOnFreePort(this.#server)}`;
   }
@@ -31,13 +34,16 @@ export class LinkProxy {
   /**
    * @param {Socket} source
    * @param {Socket} destination
+   * @param {number} connectedAtMs
    */
-  #forwardData(source, destination) {
+  #forwardData(source, destination, connectedAtMs) {
     this.#sockets.push(source);
     let queueTail = Promise.resolve();
     const enqueueAction = (/** @type {() => void} */ action) => {
-      queueTail = Promise.all([queueTail, sleep(this.oneWayDelayMs)]).then(action);
+      const delayMs = Math.max(0, connectedAtMs - performance.now()) + this.oneWayDelayMs;
+      queueTail = Promise.all([queueTail, sleep(delayMs)]).then(action);
     };
+    source.on('data', (data) => this.httpLog.push(...(`${data}`.match(/^[A-Z]+ \/\S*|(?<=^HTTP\/1.1 )\d+/) ?? [])));
     source.on('data', (data) => this.isDropping || enqueueAction(() => destination.write(data)));
     source.on('close', () => enqueueAction(() => destination.end()));
     source.on('error', () => {}); // A close event follows.
@@ -46,6 +52,6 @@ export class LinkProxy {
 
 /** @param {Server} server */
 export async function listenOnFreePort(server) {
-  await once(server.listen(0, '127.0.0.1'), 'listening');
+  await once(server.listen(allocateServerPort(), '127.0.0.1'), 'listening');
   return /** @type {AddressInfo} */ (server.address()).port;
 }

@@ -17,11 +17,39 @@ export class PlayerPage {
     this.prompt = page.locator('#prompt');
     this.outcome = page.locator('#outcome');
     this.buzzer = page.getByRole('button', { name: 'Buzz' });
-    page.on('websocket', (socket) => {
-      this.socketUrls.push(socket.url());
-      socket.on('framesent', ({ payload }) => this.sentMessages.push(JSON.parse(payload.toString())));
-      socket.on('framereceived', ({ payload }) => this.receivedMessages.push(JSON.parse(payload.toString())));
+    this.winner = page.locator('#winner');
+    this.rankingRows = page.locator('#ranking li');
+  }
+
+  /**
+   * Wraps the page's WebSocket, because WebDriver BiDi reports no frames.
+   * @param {Page} page
+   */
+  static async create(page) {
+    const player = new PlayerPage(page);
+    page.on('console', (message) => {
+      const [, listName, json] = /^(socketUrls|sentMessages|receivedMessages) (.*)$/s.exec(message.text()) ?? [];
+      if (listName) Reflect.get(player, listName).push(JSON.parse(json));
     });
+    await page.addInitScript(() => {
+      globalThis.WebSocket = class extends WebSocket {
+        /** @param {string | URL} url */
+        constructor(url) {
+          super(url);
+          console.debug(`socketUrls "${url}"`);
+          this.addEventListener('message', ({ data }) =>
+            console.debug(`receivedMessages ${data.replaceAll('%', '\\u0025')}`),
+          );
+        }
+
+        /** @param {string} data */
+        send(data) {
+          console.debug(`sentMessages ${data.replaceAll('%', '\\u0025')}`);
+          super.send(data);
+        }
+      };
+    });
+    return player;
   }
 
   /** @param {string} joinUrl */
@@ -43,11 +71,16 @@ export class PlayerPage {
   async tapBuzzer(reactionMs) {
     await this.page.waitForFunction(() => document.querySelector('#controls:not([hidden]) .buzzer:enabled'));
     await this.page.waitForTimeout(reactionMs);
-    await this.buzzer.tap();
+    await this.tapButton('Buzz');
   }
 
-  async tapPass() {
-    await this.page.getByRole('button', { name: 'Pass' }).tap();
+  /**
+   * Playwright cannot tap in Firefox, so it clicks there. touch.spec.js sends touches to both browsers.
+   * @param {string} name
+   */
+  async tapButton(name) {
+    const button = this.page.getByRole('button', { name, exact: true });
+    await (this.page.context().browser()?.browserType().name() === 'chromium' ? button.tap() : button.click());
   }
 
   /** Returns the distinct `reaction_us` values of all sent answers. */

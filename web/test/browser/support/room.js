@@ -16,9 +16,9 @@ export class Room {
     this.roomId = roomId;
   }
 
-  getHostUrl() {
+  getHostUrl(origin = this.#cluster.nodes[0].http_url) {
     const parameters = new URLSearchParams({ api_key: this.#cluster.apiKey, room_id: this.roomId });
-    return `${this.#cluster.nodes[0].http_url}/host#${parameters}`;
+    return `${origin}/host#${parameters}`;
   }
 
   /**
@@ -44,6 +44,15 @@ export class Room {
   /** @returns {Promise<{winner: string | null, cutoff_us: number, ranking: RankingEntry[]}>} */
   waitForRuling(question = this.#lastQuestion) {
     return this.#cluster.callApi('GET', `rooms/${this.roomId}/questions/${question}/ruling?wait_ms=1000`);
+  }
+
+  /**
+   * @param {string} method
+   * @param {string} path Relative to the room's URL.
+   * @param {object} [body]
+   */
+  callApi(method, path, body) {
+    return this.#cluster.callApi(method, `rooms/${this.roomId}/${path}`, body);
   }
 
   /** @returns {Promise<{primary: string, last_question: number, player_count: number}>} */

@@ -1,3 +1,5 @@
+/** @typedef {'success' | 'warning' | 'failure'} Severity */
+
 /**
  * Returns the element with `id`, which must exist.
  * @param {string} id
@@ -39,37 +41,45 @@ export function createStatistics(valuesByLabel) {
 }
 
 /**
- * Isolates `playerId`, so that its direction marks cannot reorder the text around it.
- * @param {string} playerId
+ * Isolates a name or choice, so that its direction marks cannot reorder the text around it.
+ * @param {string} text
  */
-export function createPlayerLabel(playerId) {
-  return createElement('bdi', { class: 'truncated', title: playerId }, playerId);
+export function createUserText(text) {
+  return createElement('bdi', {}, text);
 }
 
 /**
- * Replaces the children of `parent` only if they differ, so that polling preserves a text selection.
+ * @param {string} text
+ * @param {Severity} [severity]
+ */
+export function createBadge(text, severity) {
+  return createElement('span', { class: 'badge', 'data-severity': severity ?? '' }, text);
+}
+
+/**
+ * Replaces only the children of `parent` that differ, so that polling preserves the focus and a text selection.
+ * Listeners are not compared: equal markup must imply equal behavior.
  * @param {Element} parent
  * @param {Element[]} children
  */
 export function updateChildren(parent, children) {
-  const isUnchanged =
-    parent.children.length === children.length &&
-    children.every((child, index) => child.isEqualNode(parent.children[index]));
-  if (!isUnchanged) parent.replaceChildren(...children);
+  const previousChildren = [...parent.children];
+  for (const [index, child] of children.entries()) {
+    const previous = previousChildren[index];
+    if (!previous) parent.append(child);
+    else if (!previous.isEqualNode(child)) previous.replaceWith(child);
+  }
+  for (const surplus of previousChildren.slice(children.length)) surplus.remove();
 }
 
 /**
- * Shows `error` in the page's alert, or hides the alert if `error` is undefined.
- * @param {unknown} error
+ * Hides `element` if `text` is empty. An unchanged text is not written, so that a live region announces it once.
+ * @param {HTMLElement} element
+ * @param {string} [text]
  */
-export function setError(error) {
-  getElement('error').hidden = error === undefined;
-  getElement('error').textContent = error instanceof Error ? error.message : String(error ?? '');
-}
-
-/** @param {number} durationUs */
-export function formatDuration(durationUs) {
-  return `${(durationUs / 1000).toLocaleString('en', { minimumFractionDigits: 1, maximumFractionDigits: 1 })} ms`;
+export function setText(element, text = '') {
+  element.hidden = text === '';
+  if (element.textContent !== text) element.textContent = text;
 }
 
 /**

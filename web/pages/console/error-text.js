@@ -1,0 +1,40 @@
+import { HostApiError } from '../../host-client/errors.js';
+
+/** @type {Record<string, string | undefined>} By the host API's error code. */
+const EXPLANATIONS = {
+  unreachable: 'No response from the server. Check your network connection, then try again.',
+  invalid_response: 'The reply did not come from Fairbuzz. A proxy in front of it may be failing.',
+  unavailable: 'The service is unavailable at the moment. Try again in a few seconds.',
+  overloaded: 'The service is busy. Try again in a few seconds.',
+  internal_error: 'The server failed unexpectedly. Its log has the cause.',
+  unauthorized: 'The server rejected the API key.',
+  read_only_key: 'This API key is read-only. To make changes, sign out and use a key with write access.',
+  room_not_found: 'This room does not exist. Check the address, or choose a room from the list.',
+  room_deleted: 'This room has been deleted.',
+  room_closed: 'This room is closed, and its results are final.',
+  room_read_only: 'This room was restored from a backup and is read-only. Create a new room to play.',
+  not_in_backup: 'This data is missing, because the cluster was restored from an older backup.',
+  body_differs: 'Another host opened a question first. Yours was not sent, and is still in the form.',
+  previous_question_open: 'The previous question is still open. Wait for its result, or void it.',
+  question_open: 'A question is still open. Wait for its result, or void it.',
+  player_not_found: 'That player took no part in this question.',
+  too_many_judgements: 'This question has reached the limit of disqualifications. Void it instead.',
+  too_large: 'The question is too long. Shorten its text or remove some choices.',
+};
+
+/**
+ * Returns a sentence for a person who does not know the API.
+ * @param {unknown} error
+ */
+export function describeError(error) {
+  if (error instanceof HostApiError) return EXPLANATIONS[error.code] ?? `The server refused this: ${error.detail}.`;
+  return error instanceof Error ? error.message : String(error);
+}
+
+/**
+ * Returns whether `error` reports an outage, which a later success makes obsolete.
+ * @param {unknown} error
+ */
+export function isTransientError(error) {
+  return error instanceof HostApiError && (error.status === 0 || error.status === 429 || error.status > 500);
+}

@@ -1,0 +1,41 @@
+import { addAction } from '../console/actions.js';
+import { createElement } from '../shared/dom.js';
+
+/**
+ * Shows a modal dialog, and resolves when it closes. If `confirmation.action` fails, the dialog stays open with the
+ * error and the user's input.
+ * @param {string} title
+ * @param {(Node | string)[]} content Each string becomes a paragraph.
+ * @param {{label: string, dismissLabel?: string, action?: () => Promise<unknown>}} [confirmation]
+ * @returns {Promise<boolean>} Whether the user confirmed, and the action succeeded.
+ */
+export function showDialog(title, content, confirmation) {
+  const dismissLabel = confirmation ? (confirmation.dismissLabel ?? 'Cancel') : 'Close';
+  const closeButton = createElement('button', { type: 'button' }, dismissLabel);
+  const confirmButton = confirmation ? createElement('button', { class: 'primary' }, confirmation.label) : '';
+  const form = createElement(
+    'form',
+    { class: 'card' },
+    createElement('h2', { dir: 'auto' }, title),
+    ...content.map((item) => (typeof item === 'string' ? createElement('p', {}, item) : item)),
+    createElement('p', { role: 'alert', hidden: '' }),
+    createElement('div', { class: 'buttons' }, closeButton, confirmButton),
+  );
+  const dialog = createElement('dialog', { 'aria-label': title }, form);
+  // The second click of a double click on the opening button must not land on one of the dialog's.
+  dialog.addEventListener('click', (event) => event.detail > 1 && event.preventDefault(), { capture: true });
+  closeButton.addEventListener('click', (event) => event.defaultPrevented || dialog.close());
+  addAction(form, async () => {
+    await confirmation?.action?.();
+    dialog.close('confirmed');
+  });
+  document.body.append(dialog);
+  dialog.showModal();
+  dialog.querySelector('input')?.select();
+  return new Promise((resolve) =>
+    dialog.addEventListener('close', () => {
+      dialog.remove();
+      resolve(dialog.returnValue === 'confirmed');
+    }),
+  );
+}

@@ -1,0 +1,96 @@
+import { addAction, createActionButton } from '../console/actions.js';
+import { createElement, createUserText, getElement, updateChildren } from '../shared/dom.js';
+import { getQuestionText } from './result-text.js';
+/** @import { QuestionState } from '../../host-client/index.js' */
+/** @import { RoomContext } from './room-view.js' */
+
+const PAGE_SIZE = 100;
+/** A ruled question changes only by a judgement, so the unselected ones are read again only this often. */
+const FULL_REFRESH_INTERVAL_MS = 10_000;
+
+/** The list of a room's questions, newest first. A new question takes the selection. */
+export class QuestionHistory {
+  #context;
+  #onSelect;
+  #list = getElement('questions');
+  #moreButton = getElement('more-questions');
+  #maxQuestionCount = PAGE_SIZE;
+  /** @type {Map<number, QuestionState>} */
+  #statesByQuestion = new Map();
+  #lastQuestion = 0;
+  #selectedQuestion = 0;
+  #fullRefreshAtMs = -Infinity;
+
+  /**
+   * @param {RoomContext} context
+   * @param {() => void} onSelect Called once a question that the user selected is displayed.
+   */
+  constructor(context, onSelect) {
+    this.#context = context;
+    this.#onSelect = onSelect;
+    addAction(this.#moreButton, () => {
+      this.#maxQuestionCount *= 2;
+      this.#fullRefreshAtMs = -Infinity;
+      return context.refreshView();
+    });
+  }
+
+  /**
+   * Returns the selected question, or `undefined` if the room has none.
+   * @param {number} lastQuestion
+   */
+  async refreshQuestions(lastQuestion) {
+    const omittedCount = Math.max(0, lastQuestion - this.#maxQuestionCount);
+    const hasNewQuestion = lastQuestion > this.#lastQuestion;
+    if (hasNewQuestion || performance.now() - this.#fullRefreshAtMs > FULL_REFRESH_INTERVAL_MS) {
+      await this.#readQuestionsAfter(omittedCount);
+    } else if (lastQuestion > 0) {
+      await Promise.all(
+        [...new Set([this.#selectedQuestion, lastQuestion])].map((question) => this.#readQuestion(question)),
+      );
+    }
+    if (hasNewQuestion) this.#selectedQuestion = this.#lastQuestion = lastQuestion;
+
+    const states = [...this.#statesByQuestion.values()].reverse();
+    const items = states.map((state) => createElement('li', {}, this.#createButton(state)));
+    updateChildren(this.#list, items.length > 0 ? items : [createElement('li', { class: 'muted' }, 'None yet.')]);
+    this.#moreButton.hidden = omittedCount === 0;
+    return this.#statesByQuestion.get(this.#selectedQuestion);
+  }
+
+  /** @param {number} after */
+  async #readQuestionsAfter(after) {
+    const statesByQuestion = new Map();
+    for await (const state of this.#context.client.listQuestions(this.#context.roomId, { after: after || undefined })) {
+      statesByQuestion.set(state.question, state);
+    }
+    [this.#statesByQuestion, this.#fullRefreshAtMs] = [statesByQuestion, performance.now()];
+  }
+
+  /** @param {number} question */
+  async #readQuestion(question) {
+    this.#statesByQuestion.set(question, await this.#context.client.getQuestion(this.#context.roomId, question));
+  }
+
+  /** @param {QuestionState} state */
+  #createButton(state) {
+    const label = createElement(
+      'span',
+      { class: 'question-label' },
+      createElement('span', { class: 'truncated' }, `${state.question}. `, createUserText(getQuestionText(state))),
+      createElement('small', {}, ...summarizeOutcome(state)),
+    );
+    return createActionButton(label, { 'aria-current': `${state.question === this.#selectedQuestion}` }, async () => {
+      this.#selectedQuestion = state.question;
+      await this.#context.refreshView();
+      this.#onSelect();
+    });
+  }
+}
+
+/** @param {QuestionState} state */
+function summarizeOutcome({ outcome }) {
+  if (!outcome) return ['Open'];
+  if (outcome.winner === null) return [outcome.voided ? 'Voided' : 'No winner'];
+  return [createUserText(outcome.winner), outcome.winner_flags.length > 0 ? ' won (flagged)' : ' won'];
+}

@@ -1,0 +1,148 @@
+import { createActionButton } from '../console/actions.js';
+import {
+  createBadge,
+  createElement,
+  createStatistics,
+  createUserText,
+  getElement,
+  updateChildren,
+} from '../shared/dom.js';
+import { formatDuration, parsePrompt } from '../shared/format.js';
+import { AnswerList } from './answer-list.js';
+import { voidQuestion } from './judgements.js';
+import { describeJudgement, describeVerification, getQuestionText } from './result-text.js';
+/** @import { Outcome, QuestionState, Room } from '../../host-client/index.js' */
+/** @import { RoomContext } from './room-view.js' */
+
+const COUNTDOWN_INTERVAL_MS = 100;
+
+/** The selected question: its progress while it is open, and then its outcome. */
+export class QuestionPanel {
+  #context;
+  #answerList;
+  #heading = getElement('question-heading');
+  #progress = getElement('question-progress');
+  #counts = getElement('question-counts');
+  #countdown = /** @type {HTMLProgressElement} */ (getElement('countdown'));
+  #verdict = getElement('verdict');
+  /** @type {QuestionState | undefined} */
+  #state;
+  /** `Infinity` while the server does not know the question's age. */
+  #openedAtMs = Infinity;
+
+  /**
+   * @param {RoomContext} context
+   * @param {AbortSignal} signal
+   */
+  constructor(context, signal) {
+    this.#context = context;
+    this.#answerList = new AnswerList(context);
+    const timer = setInterval(() => this.#showProgress(), COUNTDOWN_INTERVAL_MS);
+    signal.addEventListener('abort', () => clearInterval(timer));
+  }
+
+  /**
+   * @param {QuestionState | undefined} state `undefined` if the room has no question.
+   * @param {Room} room
+   */
+  async showQuestion(state, room) {
+    if (state?.question !== this.#state?.question) this.#openedAtMs = Infinity;
+    // Each response is older than it reports, by its own delay, so the earliest estimate is the best.
+    this.#openedAtMs = Math.min(this.#openedAtMs, performance.now() - (state?.age_ms ?? -Infinity));
+    this.#state = state;
+    updateChildren(this.#heading, state ? this.#createHeading(state) : createIntroduction());
+    updateChildren(this.#verdict, state?.outcome ? createVerdict(state.outcome) : []);
+    this.#showProgress();
+    await this.#answerList.showAnswers(state, room);
+  }
+
+  scrollIntoView() {
+    this.#heading.scrollIntoView({ block: 'nearest' });
+  }
+
+  /** @param {QuestionState} state */
+  #createHeading(state) {
+    const { question, body, open, outcome } = state;
+    const attributes = { class: 'text-button write-control', 'aria-label': `Void question ${question}` };
+    const choices = parsePrompt(body?.prompt ?? '').choices.map((choice) =>
+      body?.correct_choices?.includes(choice)
+        ? createElement('li', { 'data-severity': 'success' }, '✓ ', createUserText(choice))
+        : createElement('li', {}, createUserText(choice)),
+    );
+    return [
+      createElement(
+        'div',
+        { class: 'row' },
+        createElement(
+          'p',
+          { class: 'overline' },
+          `Question ${question}${body?.close_after ? ' · first buzz' : ''}${open ? ' · open' : ''}`,
+        ),
+        outcome?.voided
+          ? ''
+          : createActionButton('Void question', attributes, () => voidQuestion(this.#context, question)),
+      ),
+      createElement('h2', { dir: 'auto' }, getQuestionText(state)),
+      createElement('ul', { class: 'buttons choices' }, ...choices),
+    ];
+  }
+
+  #showProgress() {
+    this.#progress.hidden = !this.#state?.open;
+    if (!this.#state?.open) return;
+    const { body, answer_count = 0, undecided_count = 0 } = this.#state;
+    const windowMs = body?.answer_window_ms ?? 0;
+    const remainingMs = Math.max(0, this.#openedAtMs + windowMs - performance.now());
+    this.#countdown.max = windowMs;
+    this.#countdown.value = Math.min(remainingMs, windowMs);
+    const counts = {
+      Answered: answer_count,
+      'Waiting for': undecided_count,
+      'Time left': formatRemainingTime(remainingMs),
+    };
+    updateChildren(this.#counts, createStatistics(counts));
+  }
+}
+
+/** @param {number} remainingMs */
+function formatRemainingTime(remainingMs) {
+  if (remainingMs === Infinity) return 'Unknown';
+  return remainingMs > 0 ? `${Math.ceil(remainingMs / 1000)} s` : 'Closing…';
+}
+
+function createIntroduction() {
+  const steps = [
+    'Invite each player by name, and let them scan their QR code.',
+    'Put the spectator screen on a projector, if you have one.',
+    'Open a question. The fastest reaction wins, however slow the player’s connection.',
+  ];
+  return [
+    createElement('h2', {}, 'No question yet'),
+    createElement('ul', { class: 'bullets muted' }, ...steps.map((step) => createElement('li', {}, step))),
+  ];
+}
+
+/** @param {Outcome} outcome */
+function createVerdict(outcome) {
+  const { winner_entry: entry, voided, ranked_count: rankedCount } = outcome;
+  const judgements = outcome.judgements.map((judgement) =>
+    createElement('p', { 'data-severity': 'warning' }, describeJudgement(judgement)),
+  );
+  if (!entry) {
+    const cause =
+      rankedCount === 0 ? 'no answer was accepted' : `no correct answer${judgements.length > 0 ? ' remains' : ''}`;
+    return [createElement('h3', {}, voided ? 'Voided: nobody wins' : `No winner: ${cause}`), ...judgements];
+  }
+  const title = createElement(
+    'h3',
+    {},
+    createUserText(entry.player_id),
+    ` won in ${formatDuration(entry.reaction_us)}`,
+  );
+  const { label, severity, explanation } = describeVerification(outcome);
+  return [
+    title,
+    createElement('p', { class: 'muted' }, createBadge(label, severity), ` ${explanation}`),
+    ...judgements,
+  ];
+}

@@ -1,0 +1,131 @@
+import { joinRoom } from '../../sdk/index.js';
+import { getElement, setText } from '../shared/dom.js';
+import { describeConnection, describeProgress, describeResult } from './notices.js';
+import { QuestionView } from './question-view.js';
+import { hideRanking, showRanking } from './ranking-view.js';
+/** @import { ConnectionState, JudgedOutcome, Player, Ruling } from '../../sdk/index.js' */
+/** @import { Notice } from './notices.js' */
+
+/** @type {{question: number, hasReceipt?: boolean, ruling?: Ruling, judgement?: JudgedOutcome}} */
+let displayed = { question: 0 };
+let playerId = '';
+let isSpectator = false;
+
+history.scrollRestoration = 'manual';
+addEventListener('hashchange', () => location.reload());
+const token = new URLSearchParams(location.hash.slice(1)).get('token');
+if (token) {
+  const endpoint = new URL('v1/play', location.href).href.replace(/^http/, 'ws');
+  addListeners(joinRoom({ token, endpoints: [endpoint] }));
+} else {
+  showConnectionState('unauthorized');
+}
+
+/** @param {Player} player */
+function addListeners(player) {
+  const view = new QuestionView(player);
+
+  /**
+   * A reply or judgement can arrive when the next question is already displayed.
+   * @param {number} question
+   * @param {Partial<typeof displayed>} [changes]
+   */
+  function updateRound(question, changes) {
+    if (question !== displayed.question) return;
+    displayed = { ...displayed, ...changes };
+    showRound(player, view);
+  }
+
+  player.on('state', (state) => showConnectionState(state, player.closeReason));
+  player.on('welcome', (welcome) => {
+    isSpectator = welcome.role === 'spectator';
+    playerId = isSpectator ? '' : welcome.player_id;
+    document.documentElement.classList.toggle('spectator', isSpectator);
+    setText(getElement('player-id'), playerId || 'Fairbuzz');
+    displayed = { question: 0 };
+    view.showWaiting();
+    showNotice({ title: '' });
+  });
+  player.on('prompt', (prompt) => {
+    displayed = { question: prompt.question };
+    hideRanking();
+    view.showPrompt(prompt);
+    showRound(player, view);
+    view.fitToViewport();
+  });
+  player.on('ruling', (ruling) => {
+    const { question } = ruling;
+    if (question < displayed.question) return;
+    if (question > displayed.question) displayed = { question };
+    view.showRuledQuestion(question, player.getRound(question)?.prompt ?? 'Result');
+    updateRound(question, { ruling });
+  });
+  player.on('cutoff', ({ cutoff_us }) => view.setCutoff(cutoff_us / 1000));
+  player.on('answer', ({ question }) => updateRound(question));
+  player.on('pass', ({ question }) => updateRound(question));
+  player.on('refusal', ({ question }) => updateRound(question));
+  player.on('receipt', ({ question }) => updateRound(question, { hasReceipt: true }));
+  player.on('judgement', (judgement) => updateRound(judgement.question, { judgement }));
+  player.on('error', () =>
+    showNotice({ title: 'Something went wrong', detail: 'Reload this page to continue.', severity: 'failure' }),
+  );
+  getElement('rejoin').addEventListener('click', () => player.rejoin());
+}
+
+/**
+ * @param {Player} player
+ * @param {QuestionView} view
+ */
+function showRound(player, view) {
+  const { question, hasReceipt = false, ruling, judgement } = displayed;
+  const round = player.getRound(question);
+  if (ruling) {
+    const result = applyJudgement(ruling, judgement);
+    showNotice(describeResult(result, round, playerId), ruling.you.choice ?? round?.answer?.choice);
+    showRanking(result, playerId);
+  } else if (round) {
+    const notice = describeProgress(round, hasReceipt);
+    if (notice) view.disableControls(round);
+    showNotice(notice && !isSpectator ? notice : { title: '' });
+  }
+}
+
+/**
+ * @param {Ruling} ruling
+ * @param {JudgedOutcome | undefined} judgement
+ * @returns {import('./notices.js').Result}
+ */
+function applyJudgement(ruling, judgement) {
+  const { winner, winner_entry } = judgement ?? ruling;
+  const voided = judgement?.voided || ruling.close_reason === 'voided';
+  return { ...ruling, winner, winner_entry, voided, disqualified: judgement?.disqualified ?? [] };
+}
+
+/**
+ * @param {ConnectionState} state
+ * @param {string} [closeReason]
+ */
+function showConnectionState(state, closeReason) {
+  const notice = describeConnection(state, closeReason);
+  setText(getElement('connection'), notice.title);
+  getElement('connection').dataset.severity = notice.severity ?? '';
+  getElement('rejoin').hidden = state !== 'replaced';
+  if (notice.detail) {
+    document.body.dataset.phase = 'ended';
+    getElement('pass').hidden = true;
+    hideRanking();
+    showNotice(notice);
+  }
+}
+
+/**
+ * @param {Notice} notice
+ * @param {string} [ownChoice]
+ */
+function showNotice({ title, detail, severity }, ownChoice) {
+  setText(getElement('outcome-title'), title);
+  getElement('outcome-title').dataset.severity = severity ?? '';
+  setText(getElement('outcome-detail'), detail);
+  setText(getElement('own-choice'), ownChoice);
+  getElement('own-answer').hidden = !ownChoice;
+}

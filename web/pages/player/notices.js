@@ -1,0 +1,121 @@
+import { formatDuration } from '../shared/format.js';
+/** @import { ConnectionState, PassCause, RefusalReason, RoundSummary, Ruling } from '../../sdk/index.js' */
+/** @import { Severity } from '../shared/dom.js' */
+
+/** @typedef {{title: string, detail?: string, severity?: Severity}} Notice */
+/** @typedef {Ruling & {voided: boolean, disqualified: string[]}} Result A ruling with its judgements applied. */
+
+/** @type {Record<ConnectionState, Notice>} Only final states have a `detail`. */
+const CONNECTION_NOTICES = {
+  connecting: { title: 'Connecting', severity: 'warning' },
+  connected: { title: 'Connected', severity: 'success' },
+  reconnecting: { title: 'Reconnecting', severity: 'warning' },
+  left: { title: 'Disconnected', severity: 'failure', detail: 'You left the room.' },
+  closed: { title: 'Disconnected', severity: 'failure', detail: 'Reload this page to continue.' },
+  removed: { title: 'Removed', severity: 'failure', detail: 'The host removed you from this room.' },
+  replaced: {
+    title: 'Playing elsewhere',
+    severity: 'warning',
+    detail: 'Your link was opened in another tab or on another device.',
+  },
+  unauthorized: {
+    title: 'Invalid link',
+    severity: 'failure',
+    detail: 'This join link is incomplete or has expired. Ask the host for a new one.',
+  },
+};
+
+/** @type {Record<PassCause, Notice>} */
+const PASS_NOTICES = {
+  declined: { title: 'You passed', detail: 'You chose not to answer this question.' },
+  window: { title: 'Time ran out', detail: 'You did not answer within the time limit.' },
+  cutoff: { title: 'Someone was faster', detail: 'A faster answer ended the question before you answered.' },
+};
+
+/** @type {Notice} */
+const EXCLUSION_NOTICE = { title: 'Not in this question', detail: 'The host left you out of this question.' };
+
+/** @type {Record<RefusalReason, string>} */
+const REFUSAL_EXPLANATIONS = {
+  invalid_stamp: 'Your answer did not match this question. Reload the page before the next one.',
+  conflicting_retry: 'You had already answered this question. Your first answer stands.',
+  not_eligible: 'You joined after this question opened, or the host left you out of it.',
+  already_passed: 'You had already passed on this question.',
+  late: 'Your connection delivered the answer after the question had closed.',
+  exceeds_round_trip: 'Your device reported more time than had passed since the question was sent.',
+  window_expired: 'You answered after the time limit.',
+  false_start: 'False start: you pressed sooner than anyone can react to the question.',
+  excessive_delay: 'Your connection delayed the answer for longer than this room allows.',
+};
+
+/**
+ * @param {RefusalReason | undefined} reason
+ * @returns {Notice}
+ */
+function describeRefusal(reason) {
+  const detail = (reason && REFUSAL_EXPLANATIONS[reason]) ?? `The server refused it (${reason}).`;
+  return { title: 'Answer not counted', detail, severity: 'failure' };
+}
+
+/**
+ * @param {ConnectionState} state
+ * @param {string} [closeReason]
+ * @returns {Notice}
+ */
+export function describeConnection(state, closeReason) {
+  return state === 'removed' && closeReason === 'room_closed'
+    ? { title: 'Quiz over', detail: 'The host has closed this room. Thanks for playing!' }
+    : CONNECTION_NOTICES[state];
+}
+
+/**
+ * @param {RoundSummary} round An open question.
+ * @param {boolean} hasReceipt
+ * @returns {Notice | undefined} `undefined` if the player may still answer.
+ */
+export function describeProgress({ eligible, answer, passCause, refusalReason }, hasReceipt) {
+  if (!eligible) return EXCLUSION_NOTICE;
+  if (refusalReason) return describeRefusal(refusalReason);
+  if (!answer) return passCause && PASS_NOTICES[passCause];
+  const title = answer.reaction_us === undefined ? 'Answered' : formatDuration(answer.reaction_us);
+  return hasReceipt
+    ? { title, detail: 'Answer saved. Waiting for the other players.', severity: 'success' }
+    : { title, detail: 'Sending your answer…' };
+}
+
+/**
+ * @param {Result} result
+ * @param {RoundSummary | undefined} round
+ * @param {string} playerId Empty for a spectator.
+ * @returns {Notice}
+ */
+export function describeResult(result, round, playerId) {
+  const { you, winner } = result;
+  if (result.voided) return { title: 'Question voided', detail: 'The host cancelled this question. Nobody wins it.' };
+  if (playerId === '') return { title: winner === null ? 'Nobody won this question' : '' };
+  if (result.disqualified.includes(playerId)) {
+    return { title: 'Disqualified', detail: 'The host disqualified you from this question.', severity: 'failure' };
+  }
+  if (you.status === 'no_answer' || you.eligible === false) return describeMissingAnswer(result, round);
+  if (you.status === 'refused') return describeRefusal(you.reason);
+
+  const detail = `You reacted in ${formatDuration(you.reaction_us ?? 0)}.${winner === null ? ' Nobody won.' : ''}`;
+  if (winner === playerId) return { title: 'You won!', detail, severity: 'success' };
+  if (you.correct === false) return { title: 'Wrong answer', detail, severity: 'failure' };
+  if (you.status === 'unranked') return { title: PASS_NOTICES.cutoff.title, detail };
+  return { title: you.correct ? 'Correct, but not first' : `Rank ${you.rank} of ${result.ranked_count}`, detail };
+}
+
+/**
+ * @param {Result} result
+ * @param {RoundSummary | undefined} round
+ * @returns {Notice}
+ */
+function describeMissingAnswer({ you, cutoff_us: cutoffUs = Infinity }, round) {
+  if (you.eligible === false) return EXCLUSION_NOTICE;
+  if (round?.refusalReason) return describeRefusal(round.refusalReason);
+  if (round?.passCause) return PASS_NOTICES[round.passCause];
+  if (round?.answer) return describeRefusal('late'); // Its refusal is still in transit.
+  if (cutoffUs < (round?.answerWindowMs ?? 0) * 1000) return PASS_NOTICES.cutoff;
+  return { title: 'No answer', detail: 'The question closed without an answer from you.' };
+}

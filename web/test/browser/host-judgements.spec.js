@@ -1,0 +1,79 @@
+import { expect } from '@playwright/test';
+import { checkLayout, test } from './support/fixtures.js';
+import { CAPITAL_QUESTION } from './support/questions.js';
+
+test('a disqualification and a void reach the host, the players and the spectator screen', async ({
+  host,
+  room,
+  joinPlayer,
+  openPhone,
+}) => {
+  const [ada, bo] = [await joinPlayer('Ada'), await joinPlayer('Bo')];
+  await host.openRoom(room.getHostUrl());
+  await host.clickButton('Spectator screen');
+  const screen = await openPhone(await host.getJoinUrl('spectators'));
+  await screen.page.setViewportSize({ width: 1280, height: 720 });
+  await checkLayout(host.page, 'host-spectator-link');
+  await host.clickButton('Close');
+  await room.openQuestion(CAPITAL_QUESTION);
+  await expect(screen.page.locator('#seconds-left')).toHaveText(/\d\d s/);
+  await checkLayout(screen.page, 'spectator-question');
+  await ada.tapButton('Canberra');
+  await expect(host.panel).toContainText('Answered1Waiting for1');
+  await bo.page.waitForTimeout(500);
+  await bo.tapButton('Canberra');
+  await expect(screen.winner).toContainText('Ada');
+  await checkLayout(screen.page, 'spectator-result');
+
+  await host.getAnswerRow('Ada').click();
+  await host.clickButton('Disqualify…');
+  await host.submitReason('Used a second phone');
+  await expect(host.verdict).toContainText(/Bo won.*Ada was disqualified: Used a second phone/s);
+  await expect(bo.outcome).toContainText('You won!');
+  await expect(screen.winner).toContainText('Bo');
+  await ada.reloadPage();
+  await expect(ada.outcome).toContainText('Disqualified');
+
+  await host.clickButton('Void question 1');
+  await host.submitReason('Wrong answer key');
+  await expect(host.verdict).toContainText(/Voided: nobody wins.*Wrong answer key/s);
+  for (const viewer of [bo, screen]) {
+    await expect(viewer.outcome).toContainText('Question voided');
+    await expect(viewer.winner).toBeHidden();
+  }
+});
+
+test('the host voids an open question, removes a player and ends the quiz', async ({
+  host,
+  page,
+  room,
+  joinPlayer,
+}) => {
+  const [ada, bo] = [await joinPlayer('Ada'), await joinPlayer('Bo')];
+  await room.openQuestion();
+  await host.openRoom(room.getHostUrl());
+  await host.clickButton('End quiz');
+  await host.clickButton('End quiz');
+  await expect(host.dialog.getByRole('alert')).toHaveText('A question is still open. Wait for its result, or void it.');
+  await host.clickButton('Cancel');
+  await host.clickButton('Void question 1');
+  await host.submitReason('Sent by mistake');
+  await expect(ada.outcome).toContainText('Question voided');
+  await expect(page.locator('#open-question')).toBeEnabled();
+
+  await host.clickButton('Remove: Bo');
+  await host.clickButton('Remove');
+  await expect(bo.outcome).toContainText('The host removed you');
+  await bo.page.reload();
+  await expect(bo.outcome).toContainText('The host removed you');
+  await host.clickButton('Unblock: Bo');
+  await expect(page.locator('#players li').last()).toContainText('Boleft');
+  await bo.reloadPage();
+
+  await host.clickButton('End quiz');
+  await host.clickButton('End quiz');
+  await expect(ada.outcome).toContainText('Quiz over');
+  await expect(host.summary).toContainText('all results are final');
+  await expect(host.questionText).toBeHidden();
+  await checkLayout(page, 'host-ended');
+});

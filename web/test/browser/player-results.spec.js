@@ -1,0 +1,146 @@
+import { expect } from '@playwright/test';
+import { checkLayout, test } from './support/fixtures.js';
+import { CAPITAL_QUESTION } from './support/questions.js';
+import { joinScriptedPlayers } from './support/scripted-players.js';
+/** @import { PlayerPage } from './support/player-page.js' */
+
+// Whatever a reloaded page shows must then have come from the server.
+test.use({ isStorageBlocked: true });
+
+/**
+ * @param {PlayerPage} player
+ * @param {() => Promise<void>} checkPage
+ */
+async function checkAcrossReload(player, checkPage) {
+  await checkPage();
+  await player.reloadPage();
+  await checkPage();
+}
+
+test('a wrong first answer is shown as wrong, with the choice, the question and the whole winner name', async ({
+  room,
+  joinPlayer,
+}) => {
+  const winnerId = 'Christopher Montgomery-Smith';
+  const [ada, winner] = [await joinPlayer('ada'), await joinPlayer(winnerId)];
+  await ada.page.setViewportSize({ width: 360, height: 553 });
+  await checkLayout(ada.page, 'player-waiting');
+  await room.openQuestion(CAPITAL_QUESTION);
+  await ada.tapButton('Sydney');
+  await checkAcrossReload(ada, async () => {
+    await expect(ada.outcome).toContainText('Answer saved');
+    await expect(ada.page.getByRole('button', { pressed: true })).toHaveText(/Sydney/);
+  });
+  await checkLayout(ada.page, 'player-answered');
+  const frames = winner.receivedMessages.map((message) => ({ ...message, prompt: null }));
+  expect(frames).toContainEqual(expect.objectContaining({ type: 'prompt' }));
+  expect(JSON.stringify(frames)).not.toMatch(/Canberra|Sydney/);
+  await winner.page.keyboard.press('2');
+
+  await expect(winner.outcome).toContainText('You won!');
+  await checkAcrossReload(ada, async () => {
+    await expect(ada.outcome).toContainText(/Wrong answer.*Your answer: Sydney/s);
+    await expect(ada.prompt).toHaveText(CAPITAL_QUESTION.prompt.text);
+    await expect(ada.rankingRows).toHaveText([/1ada wrong/, new RegExp(`2${winnerId} winner`)]);
+  });
+  await expect(ada.page.getByText(winnerId)).toHaveCount(2);
+  for (const name of await ada.page.getByText(winnerId).all()) await expect(name).toBeInViewport({ ratio: 1 });
+  await checkLayout(ada.page, 'player-wrong');
+});
+
+test('the winner is visible behind eleven faster wrong answers', async ({ context, room, joinPlayer, openPhone }) => {
+  const wrongPlayers = Array.from({ length: 11 }, (_, index) => ({
+    playerId: `Guest ${index + 1}`,
+    reactionMs: 1 + index,
+    choice: 'Perth',
+  }));
+  await joinScriptedPlayers(context, room, [...wrongPlayers, { playerId: 'Wei', reactionMs: 20, choice: 'Canberra' }]);
+  const ada = await joinPlayer('ada');
+  const { tokens } = await room.callApi('POST', 'tokens', { player_ids: ['screen'], role: 'spectator' });
+  const screen = await openPhone(new URL(`#token=${tokens[0].token}`, ada.page.url()).href);
+  await screen.page.setViewportSize({ width: 1280, height: 720 });
+  await room.openQuestion(CAPITAL_QUESTION);
+  await expect(ada.prompt).toContainText('Australia');
+  await ada.page.waitForTimeout(100);
+  await ada.tapButton('Canberra');
+
+  await expect(ada.outcome).toContainText('Correct, but not first');
+  await expect(ada.winner.getByText('Wei')).toBeInViewport();
+  await expect(ada.rankingRows.nth(10)).toContainText('12Wei winner');
+  await expect(ada.rankingRows.nth(11)).toContainText('13ada');
+  await checkLayout(ada.page, 'player-long-ranking');
+  for (const index of [5, 10]) await expect(screen.rankingRows.nth(index)).toBeInViewport({ ratio: 0.99 });
+  await checkLayout(screen.page, 'spectator-long-ranking');
+});
+
+test('an excluded player and one whom a faster buzz cut off see the real reason', async ({ room, joinPlayer }) => {
+  const [ada, slow, excluded] = [await joinPlayer('ada'), await joinPlayer('bo'), await joinPlayer('cy')];
+  await room.openQuestion({ close_after: { answer_count: 1, trailing_ms: 500 }, excluded_players: ['cy'] });
+  await expect(excluded.buzzer).toBeDisabled();
+  await checkLayout(ada.page, 'player-buzzer');
+  await ada.tapBuzzer(100);
+
+  const { cutoff_us } = await room.waitForRuling();
+  await expect.poll(() => slow.sentMessages).toContainEqual({ type: 'pass', question: 1 });
+  expect(cutoff_us).toBe(ada.getSentReactionsUs()[0] + 500_000);
+  for (const [reason, player] of Object.entries({ 'Someone was faster': slow, 'The host left you out': excluded })) {
+    await checkAcrossReload(player, async () => {
+      await expect(player.winner).toContainText('ada');
+      await expect(player.outcome).toContainText(reason);
+    });
+  }
+});
+
+test('a player who joins during a question waits for the next one', async ({ room, joinPlayer }) => {
+  const ada = await joinPlayer('ada');
+  await room.openQuestion();
+  const bo = await joinPlayer('bo');
+  await ada.tapBuzzer(0);
+  await expect(ada.outcome).toContainText('You won!');
+  await expect(bo.prompt).toHaveText('Waiting for the next question');
+  await room.openQuestion();
+  await expect(bo.buzzer).toBeEnabled();
+});
+
+test('a late answer is reported as late', async ({ room, joinPlayer }) => {
+  const ada = await joinPlayer('ada');
+  // Holds the answer back until the ruling arrives.
+  await ada.page.evaluate(() => {
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (data) {
+      if (JSON.parse(`${data}`).type !== 'answer') return send.call(this, data);
+      this.addEventListener('message', (event) => JSON.parse(event.data).type === 'ruling' && send.call(this, data));
+    };
+  });
+  await Promise.all([ada.tapBuzzer(0), room.openQuestion({ answer_window_ms: 3000 })]);
+
+  await expect.poll(() => ada.receivedMessages).toContainEqual(expect.objectContaining({ reason: 'late' }));
+  await checkAcrossReload(ada, () => expect(ada.outcome).toContainText('after the question had closed'));
+});
+
+test('a false start, a pass and an expired time limit are told apart', async ({ room, joinPlayer }) => {
+  const ada = await joinPlayer('ada');
+  await room.openQuestion({ min_reaction_ms: 50_000 });
+  await ada.tapBuzzer(0);
+  await room.waitForRuling();
+  await expect(ada.outcome).toContainText('False start');
+  await room.openQuestion();
+  await ada.tapButton('Pass');
+  await room.waitForRuling();
+  await expect(ada.outcome).toContainText('You passed');
+  await room.openQuestion({ answer_window_ms: 200 });
+  await room.waitForRuling();
+  await expect(ada.outcome).toContainText('Time ran out');
+});
+
+test('a player takes the seat back from another device', async ({ room, joinPlayer }) => {
+  const [first, second] = [await joinPlayer('ada'), await joinPlayer('ada')];
+  await room.openQuestion();
+  await expect(first.connection).toHaveText('Playing elsewhere');
+  await checkLayout(first.page, 'player-replaced');
+  await first.tapButton('Play here');
+
+  await expect(second.connection).toHaveText('Playing elsewhere');
+  await first.tapBuzzer(0);
+  await expect(first.outcome).toContainText('You won!');
+});
