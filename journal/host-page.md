@@ -1,0 +1,39 @@
+# State, failover and tests of the pages
+
+## Problem
+
+The host page kept rooms and players in one tab's storage, so one failed request during a reload could lose most of the
+list. It also stopped with the node that had served it.
+
+## Decisions
+
+- **Poll the server for everything.** The tab keeps only the key and the draft. Blocked storage throws on access, but
+  `history.state` still outlives a reload, so it is the substitute. The URL fragment would show the answer key in the
+  address bar. A spectator socket would push prompts and rulings, but neither presence nor answer counts.
+- **Fail over in place, through CORS.** Navigating to another node would interrupt typing, and would have to carry the key
+  in a URL. The cost is that a reload still needs the first address, so a notice offers another.
+- **Move join links only after a failed probe.** The host client changes node after one 503. A node's own address may be
+  unreachable for phones where the proxy's is not, so the page returns to its own address as soon as `/readyz` succeeds.
+- **Stale means silent, not slow.** One refresh is several sequential requests, which can exceed any fixed limit on a
+  900 ms link. The warning therefore counts from the last successful response. It stays until a whole refresh succeeds;
+  otherwise a successful status request would hide it while the room's shard is still down.
+- **Choose the text size by measuring.** The same question needed the medium size in Chromium and the small one in Firefox,
+  so a threshold on the character count would be wrong in one of them.
+
+## Testing in Firefox
+
+Playwright drives an unpatched Firefox over WebDriver BiDi, with gaps:
+
+| Gap | Response |
+|---|---|
+| 1.66.1 fails in `newContext`, because ESR 153 lacks `emulation.setMediaFeaturesOverride`; 1.65.2 has the same command | Pinned 1.64.1 |
+| `tap()` succeeds and sends nothing | Page tests click in Firefox. Puppeteer sends the touches of `touch.spec.js` to both browsers |
+| No WebSocket events | An init script logs the frames |
+| Browser diagnostics arrive as page errors | Only errors with an exception's name fail a test. A deliberate `TypeError` still did |
+
+## Wrong guesses
+
+- The evidence dialog said "A server failed or paused" whenever `failover` or `pause_ms` was set. It appeared for a cheating
+  player in a test without any fault, and read as an excuse. It now states only how long the deadline was stopped.
+- The frozen-tab test had one player. A node that hears nobody now suspects its own outage, and that room waited 25 s
+  (three runs). The test now has a second, responsive player, and keeps its limit of 4 s.
