@@ -5,7 +5,7 @@ final class ControlPings {
     private static final int MIN_SAMPLE_COUNT = 3;
     /** With enough samples, one text ping in this many has a control ping, because its pong costs a packet. */
     private static final int REFRESH_PERIOD = 8;
-    /** A pong counts as having arrived at most this long after its earliest arrival, so that a pause cannot raise a sample. */
+    /** The longest tick interval while a pong is expected. A sample that a pause makes twice as uncertain is discarded. */
     static final long ARRIVAL_RESOLUTION_MICROS = 25_000;
 
     /** Samples within this time may all have met one handoff, which would excuse a false report. */
@@ -54,17 +54,22 @@ final class ControlPings {
         }
         pending = false;
         answeredPingSentAt = sentEarliest;
-        long sampleMicros =
-                Math.max(0, Math.min(arrivedLatest, arrivedEarliest + ARRIVAL_RESOLUTION_MICROS) - sentLatest);
+        if (arrivedLatest - arrivedEarliest + sentLatest - sentEarliest <= 2 * ARRIVAL_RESOLUTION_MICROS) {
+            addSample(
+                    Math.min(arrivedLatest, arrivedEarliest + ARRIVAL_RESOLUTION_MICROS) - sentLatest, arrivedEarliest);
+        }
+        return true;
+    }
+
+    private void addSample(long sampleMicros, long now) {
         firstSampleAt = sampleCount++ == 0 ? sentLatest : firstSampleAt;
-        confirmed |= sampleCount >= MIN_SAMPLE_COUNT && arrivedEarliest - firstSampleAt > MAX_SPIKE_MICROS;
-        if (arrivedLatest > periodEndsAt) {
-            periodEndsAt = arrivedLatest + PERIOD_MICROS;
-            periodMinimaMicros[periodCount++ % PERIOD_COUNT] = sampleMicros;
+        confirmed |= sampleCount >= MIN_SAMPLE_COUNT && now - firstSampleAt > MAX_SPIKE_MICROS;
+        if (now > periodEndsAt) {
+            periodEndsAt = now + PERIOD_MICROS;
+            periodMinimaMicros[periodCount++ % PERIOD_COUNT] = Long.MAX_VALUE;
         }
         int index = (periodCount - 1) % PERIOD_COUNT;
-        periodMinimaMicros[index] = Math.min(periodMinimaMicros[index], sampleMicros);
-        return true;
+        periodMinimaMicros[index] = Math.clamp(sampleMicros, 0, periodMinimaMicros[index]);
     }
 
     /** Returns the shortest round trip of the last one or two minutes, or 0 without a sample. */

@@ -242,7 +242,7 @@ public final class Gateway {
         if (hasActiveStream) {
             return QUESTION_TICK_MICROS;
         }
-        if (now - pingSchedule.getLastPingAt() <= Timeouts.SLOW_LINK_MICROS) {
+        if (now - pingSchedule.getLastPingAt() <= Timeouts.SLOW_LINK_MICROS + Timeouts.PONG_OVERDUE_MICROS) {
             return ControlPings.ARRIVAL_RESOLUTION_MICROS;
         }
         return sessions.isEmpty() ? IDLE_TICK_MICROS : SilenceMonitor.COMPARISON_INTERVAL_MICROS;

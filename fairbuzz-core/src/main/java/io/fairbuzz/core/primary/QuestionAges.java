@@ -11,29 +11,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one replica knows of the ages of open questions, on its own clock, for the time when it becomes the primary.
  *
- * <p>A question opened before the replica applied it. For the opposite bound, a follower sends readings of its clock to
- * the primary, which advances each by the time that it has held it, and logs them ahead of an opening. The question then opened after that reading.
+ * <p>A question opened before the replica applied it. For the opposite bound, each replica sends readings of its clock to
+ * the primary, which advances them by the time that it has held them, and logs them ahead of an opening. The question
+ * then opened after the logged reading.
  */
 final class QuestionAges {
-    private static final long MARK_INTERVAL_MICROS = 500_000;
+    private static final long READING_INTERVAL_MICROS = 500_000;
     /** The openings of one burst share a reading. */
     private static final long PROPOSAL_INTERVAL_MICROS = 5_000;
-    /** Drops the readings of a replica that has been removed. */
-    private static final long MAX_READING_AGE_MICROS = 10_000_000;
+    /** Drops the clock of a replica that has restarted or has been removed. */
+    private static final long MAX_READING_AGE_MICROS = 60_000_000;
     /** Two clocks differ in rate by less than one part in this many. */
     private static final long DRIFT_DIVISOR = 500;
 
-    private record ReceivedReading(GatewayPacket.ClockReading packet, long receivedAt) {}
+    /** Another clock showed at least {@code reading} when this one showed {@code receivedAt}. */
+    private record KnownReading(long reading, long receivedAt) {
+        long getMinReading(long now) {
+            return reading + (now - receivedAt) - (now - receivedAt) / DRIFT_DIVISOR;
+        }
+    }
 
     private final ReplicaEnvironment environment;
     private final Map<String, QuestionAge> agesByRoom = new HashMap<>();
-    /** On the primary, the last reading of each node. */
-    private final Map<String, ReceivedReading> receivedReadings = new LinkedHashMap<>();
+    /** Includes the logged readings, so that a new primary has one of each clock before the first packet. */
+    private final Map<Long, KnownReading> readingsByClock = new LinkedHashMap<>();
+
+    private final Map<String, Long> packetTimesByNode = new HashMap<>();
     /** This replica's latest reading that precedes the proposal of every record applied from now on. */
     private @Nullable Long loggedReading;
 
-    private @Nullable String markedLeader;
-    private long nextMarkAt = Long.MIN_VALUE;
+    private boolean hasLeader;
+    private long nextReadingAt = Long.MIN_VALUE;
     private long nextProposalAt = Long.MIN_VALUE;
 
     QuestionAges(ReplicaEnvironment environment) {
@@ -46,8 +54,11 @@ final class QuestionAges {
 
     /** Observes a record that took effect. A {@code replayed} record may be old, so it says nothing of a question's age. */
     void observeRecord(LogRecord record, boolean replayed, long now) {
-        if (record instanceof LogRecord.MarkClock mark && mark.clockId() == environment.getClockId()) {
-            loggedReading = mark.reading();
+        if (record instanceof LogRecord.MarkClock mark && !replayed) {
+            addReading(mark.clockId(), mark.reading(), now);
+            if (mark.clockId() == environment.getClockId()) {
+                loggedReading = mark.reading();
+            }
         } else if (record instanceof LogRecord.OpenQuestion open && !replayed) {
             agesByRoom.put(open.roomId(), QuestionAge.createInherited(loggedReading, now));
         } else if (record instanceof LogRecord.Ruling ruling) {
@@ -58,26 +69,29 @@ final class QuestionAges {
     /** Sends a reading to the leader, which may be this replica, if one is due. Returns the microseconds until the next. */
     long sendDueReading() {
         long now = environment.readClock();
-        if (now >= nextMarkAt || markedLeader == null) {
-            nextMarkAt = now + MARK_INTERVAL_MICROS;
-            markedLeader = environment.findLeader();
-            if (markedLeader != null) {
-                environment.sendToReplica(markedLeader, new GatewayPacket.ClockReading(environment.getClockId(), now));
+        if (now >= nextReadingAt || !hasLeader) {
+            nextReadingAt = now + READING_INTERVAL_MICROS;
+            String leader = environment.findLeader();
+            hasLeader = leader != null;
+            if (leader != null) {
+                environment.sendToReplica(leader, new GatewayPacket.ClockReading(environment.getClockId(), now));
             }
         }
-        return nextMarkAt - now;
+        return nextReadingAt - now;
     }
 
     void receiveReading(String nodeId, GatewayPacket.ClockReading packet) {
-        receivedReadings.put(nodeId, new ReceivedReading(packet, environment.readClock()));
+        long now = environment.readClock();
+        packetTimesByNode.put(nodeId, now);
+        addReading(packet.clockId(), packet.reading(), now);
     }
 
     /** Returns the latest time at which a replica has missed a reading that is now overdue, or {@link Long#MIN_VALUE}. */
     long findLastReplicaFailure(long now) {
         long failedAt = Long.MIN_VALUE;
-        for (ReceivedReading received : receivedReadings.values()) {
-            if (now - received.receivedAt() > 3 * MARK_INTERVAL_MICROS) {
-                failedAt = Math.max(failedAt, received.receivedAt() + MARK_INTERVAL_MICROS);
+        for (long receivedAt : packetTimesByNode.values()) {
+            if (now - receivedAt > 3 * READING_INTERVAL_MICROS) {
+                failedAt = Math.max(failedAt, receivedAt + READING_INTERVAL_MICROS);
             }
         }
         return failedAt;
@@ -86,16 +100,20 @@ final class QuestionAges {
     /** Call before proposing an opening. */
     void proposeReadings(CommitPipeline pipeline) {
         long now = environment.readClock();
-        if (now < nextProposalAt) {
-            return;
+        if (now >= nextProposalAt) {
+            nextProposalAt = now + PROPOSAL_INTERVAL_MICROS;
+            addReading(environment.getClockId(), now, now);
+            readingsByClock.forEach((clockId, known) ->
+                    pipeline.proposeRecord(new LogRecord.MarkClock(clockId, known.getMinReading(now))));
         }
-        nextProposalAt = now + PROPOSAL_INTERVAL_MICROS;
-        receivedReadings.values().removeIf(received -> now - received.receivedAt() > MAX_READING_AGE_MICROS);
-        for (ReceivedReading received : receivedReadings.values()) {
-            long heldMicros = now - received.receivedAt();
-            pipeline.proposeRecord(new LogRecord.MarkClock(
-                    received.packet().clockId(),
-                    received.packet().reading() + heldMicros - heldMicros / DRIFT_DIVISOR));
-        }
+    }
+
+    /** Keeps the tighter bound, so that a delayed packet loosens nothing. */
+    private void addReading(long clockId, long reading, long now) {
+        readingsByClock.values().removeIf(known -> now - known.receivedAt() > MAX_READING_AGE_MICROS);
+        readingsByClock.merge(
+                clockId,
+                new KnownReading(reading, now),
+                (known, added) -> known.getMinReading(now) >= reading ? known : added);
     }
 }

@@ -17,6 +17,7 @@ final class TestConnection implements PlayerConnection {
     SharedPrompt prompt;
     long elapsedMicros;
     int pingCount;
+    int controlPingId;
     long pongDelayMillis;
     /** Delays the text pong only, as a page script can. */
     long scriptDelayMillis;
@@ -48,6 +49,7 @@ final class TestConnection implements PlayerConnection {
     @Override
     public void sendPing(int id, int nextMillis, boolean withControlPing) {
         pingCount++;
+        controlPingId = withControlPing ? id : controlPingId;
         if (!silent) {
             fixture.runAfter(pongDelayMillis, () -> {
                 if (withControlPing && answersControlPings) {

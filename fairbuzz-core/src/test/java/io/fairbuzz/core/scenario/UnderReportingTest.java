@@ -109,6 +109,23 @@ class UnderReportingTest {
         assertThat(honest.ruling.summary().winnerVerified()).isEqualTo(expectedVerified);
     }
 
+    @Test
+    void pauseDoesNotLowerTheUsualRoundTrip() {
+        honest.pongDelayMillis = 900;
+        shard.advanceMillis(120_000);
+        honest.silent = true;
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(2100);
+        long pausedAt = shard.now;
+        shard.now += 900_000;
+        honest.session.onControlPong(honest.controlPingId, pausedAt, shard.now);
+        honest.sendAnswer(2100);
+        shard.advanceMillis(100);
+
+        assertThat(shard.getAnswer(1, "honest").judged().evidence().probes().usualRoundTripMicros())
+                .isEqualTo(900_000);
+    }
+
     private TestConnection prepareScript(Strategy strategy) {
         // The honest answer is sent last, to keep the question open, and so must not be disproved.
         honest.answersControlPings = false;
