@@ -24,7 +24,7 @@ public final class Archive {
     /** The version of the keys and values, which the live state and each backup record. */
     public static final int FORMAT_VERSION = 2;
 
-    private static final int PAGES_PER_STEP = 32;
+    private static final int PAGES_PER_STEP = 8;
 
     private final KeyValueStore store;
     private final RoomStore rooms;

@@ -43,7 +43,7 @@ final class ConnectionProber {
 
     /** Returns the ping's ID. */
     int sendPing(boolean responseAwaited) {
-        boolean withControlPing = controlPings.isDue(++lastPingId, responseAwaited);
+        boolean withControlPing = controlPings.isDue(++lastPingId, responseAwaited || clock.isSilent());
         intervalMicros = schedule.getIntervalMicros();
         lastPingAt = gatewayClock.readClock();
         connection.sendPing(
@@ -110,6 +110,19 @@ final class ConnectionProber {
             timedPingId = 0;
             answeredPingSentAt = timedSentEarliest;
         }
+    }
+
+    /** Returns false for a pong that answers no ping. */
+    boolean recordControlPong(int id, long arrivedEarliest, long arrivedLatest) {
+        if (!controlPings.recordPong(id, arrivedEarliest, arrivedLatest)) {
+            return false;
+        }
+        gatewayClock.recordFrame(arrivedLatest);
+        if (arrivedLatest - controlPings.getAnsweredPingSentAt()
+                <= getExpectedRoundTripMicros() + Timeouts.PONG_OVERDUE_MICROS) {
+            clock.recordWorkingPath(arrivedLatest);
+        }
+        return true;
     }
 
     /** The frame may have been in flight before an outage, so a ping that is still unanswered is awaited anew. */

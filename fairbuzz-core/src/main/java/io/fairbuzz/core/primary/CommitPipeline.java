@@ -24,8 +24,8 @@ final class CommitPipeline {
     /** Further records wait for a commit, which makes entries larger as load grows. */
     private static final int MAX_ENTRIES_IN_FLIGHT = 2;
 
-    /** An entry is proposed at once when it reaches this size. */
-    private static final int FULL_ENTRY_BYTES = 256 * 1024;
+    /** An entry is proposed at once when it reaches this size, which a replica applies in a few milliseconds. */
+    private static final int FULL_ENTRY_BYTES = 64 * 1024;
 
     /** With this many uncommitted entries, the primary refuses host requests. */
     private static final int OVERLOAD_ENTRY_COUNT = 256;

@@ -17,6 +17,7 @@ public final class ConnectionClock {
     /** {@link Timeouts#NEVER} during a silence. */
     private long silentUntil = Long.MIN_VALUE;
 
+    private long pathProvedAt = Timeouts.NEVER;
     private boolean sampled;
     private boolean countedAsSilent;
 
@@ -51,10 +52,19 @@ public final class ConnectionClock {
         gatewayClock.recordFrame(arrivedLatest);
         lastFrameAt = arrivedEarliest;
         sampled = false;
+        pathProvedAt = Timeouts.NEVER;
         probedAt = Timeouts.NEVER;
         overdueAt = Timeouts.NEVER;
         if (isSilent()) {
             silentUntil = arrivedLatest;
+            excludeFromComparison();
+        }
+    }
+
+    /** Records a timely control pong. The path works, so from now on a silence is that of the page's script. */
+    public void recordWorkingPath(long now) {
+        if (isSilent()) {
+            pathProvedAt = Math.min(pathProvedAt, now);
             excludeFromComparison();
         }
     }
@@ -113,6 +123,11 @@ public final class ConnectionClock {
 
     /** A lasting silence stops the clock for one reconnect allowance, in which the client can reach another endpoint. */
     private long getAllowanceEnd() {
-        return probedAt + Timeouts.RECONNECT_ALLOWANCE_MICROS + pingIntervalMicros - Timeouts.MIN_PING_INTERVAL_MICROS;
+        return Math.min(
+                pathProvedAt,
+                probedAt
+                        + Timeouts.RECONNECT_ALLOWANCE_MICROS
+                        + pingIntervalMicros
+                        - Timeouts.MIN_PING_INTERVAL_MICROS);
     }
 }

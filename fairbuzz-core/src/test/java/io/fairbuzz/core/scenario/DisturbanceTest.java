@@ -77,6 +77,16 @@ class DisturbanceTest {
     }
 
     @Test
+    void loneFrozenPageThatAnswersControlPingsIsNoDisturbance() {
+        shard.advanceMillis(5000);
+        fastest.scriptDelayMillis = 600_000;
+        openQuestionAndAnswer();
+        shard.advanceMillis(2300);
+
+        assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
+    }
+
+    @Test
     void briefPauseCostsNoSeconds() {
         shard.joinSpectators(shard.gatewayA, 1);
         shard.advanceMillis(5000);
