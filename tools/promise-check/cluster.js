@@ -28,6 +28,18 @@ function isPaused(pid) {
   }
 }
 
+/** @param {Manifest} manifest */
+export async function waitUntilReady({ nodes }) {
+  for (const node of nodes) {
+    const isReady = () =>
+      fetch(`${node.http_url}/readyz`, { signal: AbortSignal.timeout(2000) }).then(
+        ({ ok }) => ok,
+        () => false,
+      );
+    await waitUntil(isReady, `/readyz of ${node.node_id}`, NODE_TIMEOUT_MS, 100);
+  }
+}
+
 /** The processes of a local cluster, controlled through `cluster start` and its manifest. */
 export class Cluster {
   /** @type {Manifest} */
@@ -121,18 +133,7 @@ export class Cluster {
   async restartAllNodes() {
     await this.killAllNodes();
     this.manifest.nodes.forEach((node) => this.startNode(node));
-    await this.waitUntilReady();
-  }
-
-  async waitUntilReady() {
-    for (const node of this.manifest.nodes) {
-      const isReady = () =>
-        fetch(`${node.http_url}/readyz`, { signal: AbortSignal.timeout(2000) }).then(
-          ({ ok }) => ok,
-          () => false,
-        );
-      await waitUntil(isReady, `/readyz of ${node.node_id}`, NODE_TIMEOUT_MS, 100);
-    }
+    await waitUntilReady(this.manifest);
   }
 
   /** @param {string[]} command @param {string} logName */

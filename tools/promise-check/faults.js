@@ -1,14 +1,23 @@
-import { cp, mkdir, rename, rm } from 'node:fs/promises';
+import { execFile } from 'node:child_process';
+import { cp, mkdir, readFile, rename, rm } from 'node:fs/promises';
+import { promisify } from 'node:util';
+import { waitUntilReady } from './cluster.js';
 import { getQuestionPath, Host } from './host.js';
 import { PLAYERS } from './network.js';
-import { readClock, sleep } from './time.js';
+import { readClock, sleep, waitUntil } from './time.js';
 
 /**
  * @typedef {import('./cluster.js').ClusterNode} ClusterNode
  * @typedef {{cluster: import('./cluster.js').Cluster, network: import('./network.js').Network,
- *   random: import('./random.js').Random}} FaultEnvironment
+ *   random: import('./random.js').Random, proxy?: import('./proxy.js').ReverseProxy}} FaultEnvironment
  * @typedef {FaultEnvironment & {target: ClusterNode, others: ClusterNode[], durationMs: number}} Fault
  */
+
+const runProgram = promisify(execFile);
+/** Fewer silent connections among responsive ones are outages of those players' own links, which no promise covers. */
+const MIN_STALLED_CONNECTION_COUNT = 4;
+const BUSY_PROCESS_COUNT = 16;
+const DRAIN_TIMEOUT_MS = 120_000;
 
 /** Takes a crash-consistent copy of the target's disk. @param {Fault} fault */
 function copyDisk({ cluster, target }) {
@@ -34,7 +43,7 @@ async function restartNode({ cluster, target, durationMs }, { signal, disk } = {
 
 /** @param {Fault} fault @param {ClusterNode} node */
 function isolateNode({ cluster, network }, node) {
-  for (const other of cluster.manifest.nodes) network.blockBothWays(node.node_id, other.node_id);
+  for (const other of cluster.manifest.nodes) network.blockBothDirections(node.node_id, other.node_id);
 }
 
 /** Writes 20 MB of questions to an empty room, which makes its shard truncate its log. @param {Host} host */
@@ -47,10 +56,66 @@ async function fillShardLog(host) {
   }
 }
 
-/** Each action leaves all nodes running; the caller heals the network. @type {Record<string, (fault: Fault) => Promise<void>>} */
+/** Selects `percent` of each node's player connections. @param {Fault} fault @param {number} percent */
+function selectPlayerSockets({ cluster, network, random }, percent) {
+  return cluster.manifest.nodes.flatMap(({ node_id }) => {
+    const sockets = [...network.playerSockets].filter(({ nodeId }) => nodeId === node_id);
+    const socketCount = Math.max(MIN_STALLED_CONNECTION_COUNT, (sockets.length * percent) / 100);
+    return random.deriveStream(node_id).shuffleItems(sockets).slice(0, socketCount);
+  });
+}
+
+/** @param {Fault} fault @param {NodeJS.Signals} signal @param {number} durationMs */
+async function interruptProxy({ cluster, proxy }, signal, durationMs) {
+  const startAt = readClock();
+  proxy?.sendSignal(signal);
+  await sleep(durationMs);
+  await (signal === 'SIGSTOP' ? proxy?.sendSignal('SIGCONT') : proxy?.startProcess());
+  for (const { node_id: nodeId } of cluster.manifest.nodes) {
+    cluster.recorder.recordEvent({ kind: 'outage', startAt, at: readClock(), nodeId, cause: 'proxy' });
+  }
+}
+
+/** Confines all nodes to one CPU, which they share with busy processes. @param {Fault} fault */
+async function overloadNodes({ cluster, durationMs }) {
+  const [, allowedCpus] = /Cpus_allowed_list:\t(.*)/.exec(await readFile('/proc/self/status', 'utf8')) ?? [];
+  const [lastCpu] = allowedCpus.split(/[,-]/).slice(-1);
+  // taskset fails if a thread ends during the call.
+  const setAffinity = (/** @type {string} */ cpus) =>
+    Promise.allSettled(cluster.manifest.nodes.map(({ pid }) => runProgram('taskset', ['-apc', cpus, `${pid}`])));
+  await setAffinity(lastCpu);
+  const busyLoop = ['-c', lastCpu, 'timeout', `${5 + durationMs / 1000}`, 'sh', '-c', 'while :; do :; done'];
+  await Promise.allSettled(Array.from({ length: BUSY_PROCESS_COUNT }, () => runProgram('taskset', busyLoop)));
+  const restoreAffinity = async () => (await setAffinity(allowedCpus)).every(({ status }) => status === 'fulfilled');
+  await waitUntil(restoreAffinity, 'taskset to succeed for every node', 10_000);
+}
+
+/** Each action leaves all nodes running; the caller unblocks the routes. @type {Record<string, (fault: Fault) => Promise<void>>} */
 export const FAULT_ACTIONS = {
   kill: (fault) => restartNode(fault),
   terminate: (fault) => restartNode(fault, { signal: 'SIGTERM' }),
+  async rolling_restart(fault) {
+    for (const target of [fault.target, ...fault.others]) {
+      await restartNode({ ...fault, target, durationMs: 0 }, { signal: 'SIGTERM' });
+      await waitUntilReady(fault.cluster.manifest);
+    }
+  },
+  async drain({ cluster, target }) {
+    const command = ['drain', target.node_id, '--cluster', cluster.manifestPath];
+    await runProgram(cluster.options.executable, command, { timeout: DRAIN_TIMEOUT_MS });
+    await runProgram(cluster.options.executable, [...command, '--cancel'], { timeout: DRAIN_TIMEOUT_MS });
+  },
+  overload: overloadNodes,
+  async stall_clients(fault) {
+    selectPlayerSockets(fault, fault.random.drawItem([25, 50, 100])).forEach((socket) => socket.stallConnection());
+    await sleep(fault.durationMs);
+  },
+  async reset_clients(fault) {
+    selectPlayerSockets(fault, fault.random.drawItem([25, 50, 100])).forEach((socket) => socket.resetConnection());
+    await sleep(fault.durationMs);
+  },
+  proxy_pause: (fault) => interruptProxy(fault, 'SIGSTOP', 1.5 * fault.durationMs),
+  proxy_kill: (fault) => interruptProxy(fault, 'SIGKILL', fault.durationMs),
   empty_disk: (fault) => restartNode(fault, { disk: 'empty' }),
   async old_disk(fault) {
     await copyDisk(fault);
@@ -90,18 +155,18 @@ export const FAULT_ACTIONS = {
   async one_way_partition({ network, random, target, others, durationMs }) {
     const isOutbound = random.drawBoolean(50);
     for (const { node_id } of others) {
-      if (isOutbound) network.blockLink(target.node_id, node_id);
-      else network.blockLink(node_id, target.node_id);
+      if (isOutbound) network.blockRoute(target.node_id, node_id);
+      else network.blockRoute(node_id, target.node_id);
     }
     await sleep(durationMs);
   },
   async pair_partition({ network, target, others, durationMs }) {
-    network.blockBothWays(target.node_id, others[0].node_id);
+    network.blockBothDirections(target.node_id, others[0].node_id);
     await sleep(durationMs);
   },
   async client_partition({ cluster, network, target: { node_id: nodeId }, durationMs }) {
     const startAt = readClock();
-    network.blockBothWays(nodeId, PLAYERS);
+    network.blockBothDirections(nodeId, PLAYERS);
     await sleep(durationMs);
     cluster.recorder.recordEvent({ kind: 'outage', startAt, at: readClock(), nodeId, cause: 'client_partition' });
   },
@@ -115,21 +180,21 @@ export const FAULT_ACTIONS = {
       await sleep(random.drawInteger(100, 1000));
     }
   },
-  // Recent rulings exist on `holder` and `target` only. Then `holder` is down and `target` has lost them.
+  // Recent rulings exist on `upToDate` and `target` only. Then `upToDate` is down and `target` has lost them.
   async stale_majority(fault) {
     const { cluster, network, random, target, others } = fault;
-    const [holder, lagging] = others;
+    const [upToDate, lagging] = others;
     const disk = random.drawBoolean(50) ? 'old' : 'empty';
     if (disk === 'old') await copyDisk(fault);
     isolateNode(fault, lagging);
     await sleep(5000);
-    await Promise.all([cluster.stopNode(holder), cluster.stopNode(target)]);
+    await Promise.all([cluster.stopNode(upToDate), cluster.stopNode(target)]);
     await replaceDisk(target, disk);
     network.resetPeerConnections();
-    network.healLinks();
+    network.unblockRoutes();
     cluster.startNode(target);
     await sleep(7000);
-    cluster.startNode(holder);
+    cluster.startNode(upToDate);
   },
 };
 
@@ -141,8 +206,8 @@ export async function injectFault(environment, action) {
   const startAt = readClock();
   console.error(`${(startAt / 1000).toFixed(1)} s: ${action}, target ${target.node_id}, duration ${durationMs} ms`);
   await FAULT_ACTIONS[action]({ ...environment, target, others, durationMs });
-  network.healLinks();
-  await cluster.waitUntilReady();
+  network.unblockRoutes();
+  await waitUntilReady(cluster.manifest);
   cluster.recorder.recordEvent({ kind: 'fault', startAt, at: readClock(), action, nodeId: target.node_id });
   await sleep(random.drawInteger(500, 4000));
 }

@@ -10,21 +10,22 @@ import { readClock } from './time.js';
  * @typedef {ConnectionOwner & {kind: 'connect', at: number, connectionId: number}} ConnectEvent
  * @typedef {{kind: 'sent' | 'received', at: number, connectionId: number, frame: Json, lagMs?: number}} FrameEvent
  *   The frame reached the socket at most `lagMs` before `at` if received, or after `at` if sent.
- * @typedef {{kind: 'close', at: number, connectionId: number, code: number, byClient: boolean}} CloseEvent
+ * @typedef {{kind: 'close', at: number, connectionId: number, code: number, reason?: string, byClient: boolean}} CloseEvent
  * @typedef {{kind: 'http', startAt: number, at: number, nodeId: string, method: string, path: string, request?: Json,
  *   status: number, body?: Json, bodyHash?: string, retryAfter?: string, contentType?: string}} HttpEvent
  *   `status` is 0 after a connection error or a timeout.
- * @typedef {{behavior: string, reactionUs: number, choice: string, downlinkMs: number, uplinkMs: number}} Plan
+ * @typedef {{downlinkMs: number, uplinkMs: number}} Link
+ * @typedef {Link & {behavior: string, reactionUs: number, choice: string}} Plan
  * @typedef {Plan & {kind: 'plan', at: number, roomId: string, question: number, playerId: string,
  *   profile: string}} PlanEvent
  * @typedef {{kind: 'fault', startAt: number, at: number, action: string, nodeId: string}} FaultEvent
  * @typedef {{kind: 'outage', startAt: number, at: number, nodeId: string,
- *   cause: 'pause' | 'kill' | 'client_partition'}} OutageEvent An interval in which a node could not serve its clients.
+ *   cause: 'pause' | 'kill' | 'client_partition' | 'proxy' | 'external'}} OutageEvent An interval in which a node could not serve its clients.
  * @typedef {{kind: 'stall', startAt: number, at: number}} StallEvent The checker's own event loop was blocked.
  * @typedef {{kind: 'starvation', startAt: number, at: number, nodeId: string, durationMs: number}} StarvationEvent
  *   Within the interval, the machine kept a gateway thread of the node from running for `durationMs`.
  * @typedef {{kind: 'failure', at: number, detail: string}} FailureEvent A node exited or a step timed out.
- * @typedef {{kind: 'audit', at: number}} AuditEvent Play has ended; later events read a restarted cluster.
+ * @typedef {{kind: 'audit', at: number}} AuditEvent Play has ended; later events read the stored data.
  * @typedef {ConnectEvent | FrameEvent | CloseEvent | HttpEvent | PlanEvent | FaultEvent | OutageEvent | StallEvent
  *   | StarvationEvent | FailureEvent | AuditEvent} HistoryEvent
  * @typedef {{recordEvent(event: HistoryEvent): void, drainedAt: number}} Recorder

@@ -26,7 +26,7 @@ export class Host {
   }
 
   /**
-   * Sends one request, by default to the next node in turn.
+   * Sends one request, by default to the next node, round-robin.
    * @param {string} method @param {string} path @param {unknown} [request] A string is sent as it is.
    */
   async sendOnce(method, path, request, node = this.#selectNode()) {
@@ -79,7 +79,7 @@ export class Host {
     return (await this.sendRequest('POST', '/v1/rooms', settings)).body.room_id;
   }
 
-  /** @param {string} roomId @param {string[]} playerIds @returns {Promise<import('./player.js').Grant[]>} */
+  /** @param {string} roomId @param {string[]} playerIds @returns {Promise<import('./players/device.js').Grant[]>} */
   async createTokens(roomId, playerIds) {
     return (await this.sendRequest('POST', `/v1/rooms/${roomId}/tokens`, { player_ids: playerIds })).body.tokens;
   }

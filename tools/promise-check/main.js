@@ -1,14 +1,15 @@
-import { mkdir, mkdtemp, rm } from 'node:fs/promises';
+import { mkdir, mkdtemp, readFile, rm } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { checkHistory } from './checks/index.js';
-import { Cluster } from './cluster.js';
+import { Cluster, waitUntilReady } from './cluster.js';
 import { injectFault } from './faults.js';
 import { HistoryWriter, readHistory } from './history.js';
 import { Host } from './host.js';
 import { Network } from './network.js';
 import { parseOptions, USAGE } from './options.js';
 import { runProbes } from './probes/index.js';
+import { ReverseProxy } from './proxy.js';
 import { Random } from './random.js';
 import { monitorStarvation } from './starvation.js';
 import { readClock, sleep } from './time.js';
@@ -20,13 +21,16 @@ import { Workload } from './workload.js';
  */
 
 const PRINTED_VIOLATION_COUNT = 8;
+const FAULT_FREE_END_MS = 20_000;
 
 /** @param {Cluster} cluster @param {Options} options */
 async function playUnderFaults(cluster, options) {
   const { seed, faultCount, actions } = options;
   const { recorder } = cluster;
-  const network = new Network();
+  const proxy = options.usesProxy ? new ReverseProxy(cluster) : undefined;
+  const network = new Network(proxy?.certificate);
   await cluster.routePeersThrough(network);
+  await proxy?.startProcess();
   await cluster.restartAllNodes();
   monitorStarvation(cluster);
   const host = new Host(cluster.manifest, recorder);
@@ -39,17 +43,16 @@ async function playUnderFaults(cluster, options) {
   while (schedule.length < faultCount) schedule.push(...random.shuffleItems(actions));
   for (const action of schedule.slice(0, faultCount)) {
     await workload.startJoinSpike();
-    await injectFault({ cluster, network, random }, action);
+    await injectFault({ cluster, network, random, proxy }, action);
   }
 
   await workload.stop();
   await cluster.restartAllNodes();
-  recorder.recordEvent({ kind: 'audit', at: readClock() });
   await workload.auditStoredData();
 }
 
 /** @param {Options} options @param {string} outputDirectory @returns {Promise<Result[]>} */
-async function checkCluster(options, outputDirectory) {
+async function checkLocalCluster(options, outputDirectory) {
   const historyPath = join(outputDirectory, 'history.jsonl');
   const history = new HistoryWriter(historyPath);
   const cluster = new Cluster({ ...options, outputDirectory }, history);
@@ -69,6 +72,38 @@ async function checkCluster(options, outputDirectory) {
   return options.onlyPhase === 'probes'
     ? probeResults
     : [...probeResults, ...checkHistory(await readHistory(historyPath))];
+}
+
+/**
+ * The times of the faults are unknown, so all of `options.durationMs` counts as one fault of every node.
+ * @param {Options} options @param {string} outputDirectory @returns {Promise<Result[]>}
+ */
+async function checkExistingCluster(options, outputDirectory) {
+  /** @type {import('./cluster.js').Manifest} */
+  const manifest = JSON.parse(await readFile(options.manifestPath ?? '', 'utf8'));
+  await waitUntilReady(manifest);
+  const historyPath = join(outputDirectory, 'history.jsonl');
+  const recorder = new HistoryWriter(historyPath);
+  const environment = { host: new Host(manifest, recorder), network: new Network(), recorder };
+  const workload = new Workload(environment, new Random(`${options.seed}/workload`), options);
+  const recordFailure = (/** @type {Error} */ { message }) =>
+    recorder.recordEvent({ kind: 'failure', at: readClock(), detail: message });
+  const startAt = readClock();
+  await workload.start();
+  console.error(
+    `Inject faults for ${options.durationMs} ms. Time 0 is ${new Date(performance.timeOrigin).toISOString()}`,
+  );
+  await sleep(options.durationMs);
+  await waitUntilReady(manifest).catch(recordFailure);
+  recorder.recordEvent({ kind: 'fault', startAt, at: readClock(), action: 'external', nodeId: '' });
+  for (const { node_id: nodeId } of manifest.nodes) {
+    recorder.recordEvent({ kind: 'outage', startAt, at: readClock(), nodeId, cause: 'external' });
+  }
+  await sleep(FAULT_FREE_END_MS);
+  await workload.stop();
+  await workload.auditStoredData().catch(recordFailure);
+  await recorder.close();
+  return checkHistory(await readHistory(historyPath));
 }
 
 /** Returns the exit code. @param {Result[]} results */
@@ -91,6 +126,7 @@ async function runCommand(options) {
   if (options.historyPath) return printResults(checkHistory(await readHistory(options.historyPath)));
   if (options.outputDirectory) await mkdir(options.outputDirectory);
   const outputDirectory = options.outputDirectory || (await mkdtemp(join(tmpdir(), 'promise-check-')));
+  const checkCluster = options.manifestPath ? checkExistingCluster : checkLocalCluster;
   const exitCode = printResults(await checkCluster(options, outputDirectory));
   if (exitCode === 0 && !options.outputDirectory) await rm(outputDirectory, { recursive: true });
   else console.log(`The history and logs of seed ${options.seed} are in ${outputDirectory}`);

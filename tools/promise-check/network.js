@@ -1,69 +1,54 @@
 import { once } from 'node:events';
-import { connect, createServer } from 'node:net';
+import { Agent as HttpAgent } from 'node:http';
+import { Agent as HttpsAgent } from 'node:https';
+import { createSecureContext } from 'node:tls';
+import { Worker } from 'node:worker_threads';
+import { Routes } from './routes.js';
 
-/** The name of all players in a link. Hosts are never cut off, so that they can read from an isolated node. */
+/** The name of all players in a route. Hosts are never cut off, so that they can read from an isolated node. */
 export const PLAYERS = 'players';
 
-/** Directed links that can be blocked. A blocked link delivers its backlog in order when it heals, as TCP does. */
-export class Network {
-  /** @type {Map<string, (() => void)[]>} */
-  #backlogs = new Map();
-  /** @type {Set<import('node:net').Socket>} */
-  #peerSockets = new Set();
+/** The routes between players and nodes, and between nodes. */
+export class Network extends Routes {
+  /** @type {Set<import('./players/delayed-socket.js').DelayedSocket>} */
+  playerSockets = new Set();
+  #peerProxyWorker = new Worker(new URL('peer-proxy-worker.js', import.meta.url));
+
+  /** @param {string} [certificate] Replaces the default certificate authorities of the players. */
+  constructor(certificate) {
+    super();
+    this.secureContext = createSecureContext({ ca: certificate });
+    this.httpAgent = new HttpAgent({ keepAlive: true });
+    this.httpsAgent = new HttpsAgent({ keepAlive: true, secureContext: this.secureContext });
+  }
 
   /** @param {string} source @param {string} target */
-  blockLink(source, target) {
-    this.#backlogs.set(`${source}>${target}`, []);
+  blockRoute(source, target) {
+    super.blockRoute(source, target);
+    if (source !== PLAYERS) this.#peerProxyWorker.postMessage({ command: 'block', source, target });
   }
 
   /** @param {string} first @param {string} second */
-  blockBothWays(first, second) {
-    this.blockLink(first, second);
-    this.blockLink(second, first);
+  blockBothDirections(first, second) {
+    this.blockRoute(first, second);
+    this.blockRoute(second, first);
   }
 
-  healLinks() {
-    const deliveries = [...this.#backlogs.values()].flat();
-    this.#backlogs.clear();
-    deliveries.forEach((deliver) => deliver());
+  unblockRoutes() {
+    super.unblockRoutes();
+    this.#peerProxyWorker.postMessage({ command: 'unblock' });
   }
 
   resetPeerConnections() {
-    this.#peerSockets.forEach((socket) => socket.destroy());
-  }
-
-  /** @param {string} source @param {string} target @param {() => void} deliver */
-  sendOverLink(source, target, deliver) {
-    const backlog = this.#backlogs.get(`${source}>${target}`);
-    if (backlog) backlog.push(deliver);
-    else deliver();
+    this.#peerProxyWorker.postMessage({ command: 'reset' });
   }
 
   /**
-   * Starts a TCP proxy for the connections from node `source` to node `target`, and returns its port.
-   * @param {string} source @param {string} target @param {number} targetPort
+   * Starts a TCP proxy for the connections from node `source` to node `target`. Calls must not overlap.
+   * @param {string} source @param {string} target @param {number} targetPort @returns {Promise<number>} Its port.
    */
   async startProxy(source, target, targetPort) {
-    const server = createServer({ noDelay: true }, (inbound) => {
-      const outbound = connect({ host: '127.0.0.1', port: targetPort, noDelay: true });
-      this.#forwardBytes(inbound, outbound, source, target);
-      this.#forwardBytes(outbound, inbound, target, source);
-    });
-    await once(server.listen(0, '127.0.0.1').unref(), 'listening');
-    return /** @type {import('node:net').AddressInfo} */ (server.address()).port;
-  }
-
-  /**
-   * @param {import('node:net').Socket} input @param {import('node:net').Socket} output
-   * @param {string} source @param {string} target
-   */
-  #forwardBytes(input, output, source, target) {
-    this.#peerSockets.add(input);
-    input.on('data', (bytes) => this.sendOverLink(source, target, () => output.write(bytes)));
-    input.on('error', () => input.destroy());
-    input.on('close', () => {
-      this.#peerSockets.delete(input);
-      this.sendOverLink(source, target, () => output.destroySoon());
-    });
+    this.#peerProxyWorker.postMessage({ command: 'start', source, target, targetPort });
+    return (await once(this.#peerProxyWorker, 'message'))[0];
   }
 }

@@ -6,7 +6,7 @@ const ACTION_NAMES = Object.keys(FAULT_ACTIONS);
 
 export const USAGE = `Usage: tools/promise-check/run [OPTION]...
   --seed N             selects the workload and the faults (default 1)
-  --nodes N            node count (default 3)
+  --nodes N            node count (default 4)
   --players N          initial player count (default 600)
   --room-sizes LIST    sizes of successive rooms, repeated (default: 1 to 330)
   --windows LIST       answer windows in ms to draw from (default: 300 to 45000)
@@ -15,9 +15,12 @@ export const USAGE = `Usage: tools/promise-check/run [OPTION]...
   --join-percent N     players who join before each fault, as a share of --players (default 3)
   --faults N           fault count (default: one of each action)
   --actions LIST       comma-separated subset of: ${ACTION_NAMES.join(', ')}
+  --no-proxy           connects players to the nodes, and not through nginx with TLS
   --only PHASE         probes or faults (default: both)
-  --base-port P        first of 4 loopback ports for each node (default 30000)
+  --base-port P        first of 4 loopback ports for each node and 1 for the proxy (default 30000)
   --output DIR         new directory for the history and logs (default: temporary, kept after a failure)
+  --cluster FILE       plays on the running cluster of this manifest, and injects no fault
+  --duration N         seconds for which others may inject faults into that cluster (default 300)
   --history FILE       checks a recorded history.jsonl and starts nothing
 FAIRBUZZ_BIN overrides bin/fairbuzz.`;
 
@@ -60,13 +63,25 @@ export function parseOptions(args) {
       'base-port': text,
       output: text,
       history: text,
+      cluster: text,
+      duration: text,
+      'no-proxy': { type: 'boolean' },
       help: { type: 'boolean' },
     },
   });
-  const actions = values.actions?.split(',').map((name) => parseChoice('actions', name, ACTION_NAMES)) ?? ACTION_NAMES;
+  const nodeCount = parseInteger('nodes', values.nodes ?? '4', 3, 12);
+  const usesProxy = !values['no-proxy'];
+  const isPossible = (/** @type {string} */ name) =>
+    name === 'drain' ? nodeCount > 3 : usesProxy || !name.startsWith('proxy_');
+  const actions =
+    values.actions?.split(',').map((name) => parseChoice('actions', name, ACTION_NAMES)) ??
+    ACTION_NAMES.filter(isPossible);
+  if (!actions.every(isPossible))
+    throw new Error('--actions: drain needs 4 nodes, and proxy_* conflicts with --no-proxy');
   return {
     seed: parseInteger('seed', values.seed ?? '1', 0, Number.MAX_SAFE_INTEGER),
-    nodeCount: parseInteger('nodes', values.nodes ?? '3', 3, 12),
+    nodeCount,
+    usesProxy,
     playerCount: parseInteger('players', values.players ?? '600', 1, 10_000),
     roomSizes: parseIntegers('room-sizes', values['room-sizes'] ?? '2,3,1,5,9,2,17,4,41,3,150,7,3,5,2,330', 1, 1000),
     windowsMs: parseIntegers('windows', values.windows ?? '300,800,1500,1500,4000,45000', 200, 120_000),
@@ -78,6 +93,8 @@ export function parseOptions(args) {
     actions,
     onlyPhase: values.only && parseChoice('only', values.only, ['probes', 'faults']),
     outputDirectory: values.output && resolve(values.output),
+    manifestPath: values.cluster,
+    durationMs: 1000 * parseInteger('duration', values.duration ?? '300', 1, 3600),
     historyPath: values.history,
     showsHelp: values.help,
     executable: resolve(process.env.FAIRBUZZ_BIN ?? join(import.meta.dirname, '../../bin/fairbuzz')),

@@ -1,4 +1,5 @@
 import { getQuestionPath } from './host.js';
+import { playShortLivedRoom, readDeletedRoom } from './moderation.js';
 import { Room } from './room.js';
 import { readClock, sleep, waitUntil } from './time.js';
 
@@ -6,12 +7,14 @@ import { readClock, sleep, waitUntil } from './time.js';
 export class Workload {
   /** @type {Room[]} */
   rooms = [];
+  /** @type {Room[]} */
+  #shortLivedRooms = [];
   /** @type {Promise<void>[]} */
   #loops = [];
   #running = true;
 
   /**
-   * @param {import('./player.js').Environment} environment @param {import('./random.js').Random} random
+   * @param {import('./players/device.js').Environment} environment @param {import('./random.js').Random} random
    * @param {import('./main.js').Options} options
    */
   constructor(environment, random, options) {
@@ -31,10 +34,16 @@ export class Workload {
       this.#startLoop(() => room.playQuestion());
       remainingCount -= size;
     }
-    for (const partition of (await this.host.pollResource('/v1/feeds')).partitions) {
-      const readPage = this.#createFeedReader(partition, 'limit=3&wait_ms=2000');
+    for (const route of await this.#listFeedRoutes()) {
+      const readPage = this.#createFeedReader(route, 'limit=3&wait_ms=2000');
       this.#startLoop(readPage);
     }
+    this.#startLoop(() => {
+      const random = this.random.deriveStream(`short-lived ${this.#shortLivedRooms.length}`);
+      const room = new Room(this.environment, random, this.options);
+      this.#shortLivedRooms.push(room);
+      return playShortLivedRoom(room);
+    });
     const readerRandom = this.random.deriveStream('reader');
     this.#startLoop(() => this.#readRandomResource(readerRandom));
   }
@@ -51,35 +60,60 @@ export class Workload {
     await Promise.all(this.#loops);
     const players = this.rooms.flatMap((room) => room.players);
     await sleep(4000);
-    const isSettled = () => players.every((player) => player.pendingFrames.every(({ type }) => type !== 'answer'));
-    await waitUntil(isSettled, 'a reply to every answer', 15_000).catch((error) => this.#recordFailure(error));
+    const hasAllReplies = () => !players.some((player) => player.hasPendingAnswer());
+    await waitUntil(hasAllReplies, 'a reply to every answer', 15_000).catch((error) => this.#recordFailure(error));
     players.forEach((player) => player.stop());
   }
 
   /** Reads every ruling from the store of each of its replicas, and every feed from its start. */
   async auditStoredData() {
+    this.environment.recorder.recordEvent({ kind: 'audit', at: readClock() });
     const auditRoom = async (/** @type {Room} */ room) => {
-      const { replicas } = await this.host.pollResource(`/v1/rooms/${room.id}`);
-      for (const node of this.host.manifest.nodes.filter(({ node_id }) => replicas.includes(node_id))) {
-        for (let question = 1; question <= room.question; question++) {
-          await this.host.pollResource(`${getQuestionPath(room.id, question)}/ruling?replica=local`, node, 20_000);
-        }
+      if (room.isDeleted) return readDeletedRoom(room);
+      for (let question = 1; question <= room.question; question++) {
+        await this.host.pollResource(`${getQuestionPath(room.id, question)}/outcome`);
+        const path = `${getQuestionPath(room.id, question)}/ruling?replica=local`;
+        await waitUntil(
+          () => this.#isOnAllReplicas(room, path),
+          `status 200 from each replica for ${path}`,
+          20_000,
+          200,
+        );
       }
     };
-    await Promise.all(this.rooms.map((room) => auditRoom(room).catch((error) => this.#recordFailure(error))));
-    for (const partition of (await this.host.pollResource('/v1/feeds')).partitions) {
-      const readPage = this.#createFeedReader(partition, 'limit=100');
-      while ((await readPage()).length > 0);
+    await Promise.all(
+      [...this.rooms, ...this.#shortLivedRooms].map((room) =>
+        auditRoom(room).catch((error) => this.#recordFailure(error)),
+      ),
+    );
+    for (const route of await this.#listFeedRoutes()) {
+      const readPage = this.#createFeedReader(route, 'limit=100');
+      while (await readPage());
     }
   }
 
-  /** @param {string} partition @param {string} query */
-  #createFeedReader(partition, query) {
+  async #listFeedRoutes() {
+    /** @type {{partitions: string[]}} */
+    const { partitions } = await this.host.pollResource('/v1/feeds');
+    return partitions.flatMap((partition) => [`/v1/feeds/${partition}`, `/v1/feeds/${partition}/events`]);
+  }
+
+  /** Replicas can move at any time, so each call reads their list. @param {Room} room @param {string} path */
+  async #isOnAllReplicas(room, path) {
+    const { replicas } = await this.host.pollResource(`/v1/rooms/${room.id}`);
+    const nodes = this.host.manifest.nodes.filter(({ node_id }) => replicas.includes(node_id));
+    const responses = await Promise.all(nodes.map((node) => this.host.sendOnce('GET', path, undefined, node)));
+    return responses.every(({ status }) => status === 200);
+  }
+
+  /** The reader returns whether its cursor advanced. @param {string} route @param {string} query */
+  #createFeedReader(route, query) {
     let cursorQuery = '';
     return async () => {
-      const page = await this.host.pollResource(`/v1/feeds/${partition}?${query}${cursorQuery}`);
+      const page = await this.host.pollResource(`${route}?${query}${cursorQuery}`);
+      const previousQuery = cursorQuery;
       cursorQuery = `&after=${encodeURIComponent(page.cursor)}`;
-      return page.rulings;
+      return cursorQuery !== previousQuery;
     };
   }
 
@@ -87,7 +121,7 @@ export class Workload {
   async #readRandomResource(random) {
     const room = random.drawItem(this.rooms);
     const path = getQuestionPath(room.id, Math.max(1, room.question + random.drawInteger(-2, 1)));
-    const answerRoute = `answers/${encodeURIComponent(random.drawItem(room.players).grant.player_id)}`;
+    const answerRoute = `answers/${encodeURIComponent(random.drawItem(room.players).device.grant.player_id)}`;
     const route = random.drawItem([
       'ruling',
       'ruling?replica=local',

@@ -65,17 +65,17 @@ export const CONNECTION_CHECKS = [
     name: 'C1 prompts_are_faithful',
     subject: 'prompts had the accepted body and the right eligibility, and no correct choice',
     run(model, expect) {
-      for (const turn of model.turns) {
-        const { prompt, answer_window_ms, correct_choices = [] } = turn.round.body;
-        for (const { frame } of getFrames(turn, 'prompt')) {
+      for (const participation of model.participations) {
+        const { prompt, answer_window_ms, correct_choices = [] } = participation.round.body;
+        for (const { frame } of getFrames(participation, 'prompt')) {
           const text = JSON.stringify(frame);
           const isEqual = isDeepStrictEqual(
             [frame.prompt, frame.answer_window_ms, frame.eligible === false],
-            [prompt, answer_window_ms, isExcluded(turn)],
+            [prompt, answer_window_ms, isExcluded(participation)],
           );
           expect(
             isEqual && !correct_choices.some((/** @type {string} */ choice) => text.includes(choice)),
-            () => `${turn.name}: ${text}`,
+            () => `${participation.name}: ${text}`,
           );
         }
       }
@@ -85,16 +85,16 @@ export const CONNECTION_CHECKS = [
     name: 'C2 elapsed_time',
     subject: "prompts had elapsed_us exactly for a new session, and never above the question's age",
     run(model, expect) {
-      for (const turn of model.turns) {
-        const { roomId, requestedAt, openSeenAt } = turn.round;
-        const sessions = model.getSessions(roomId, turn.playerId);
-        for (const { frame, connection, at } of getFrames(turn, 'prompt')) {
+      for (const participation of model.participations) {
+        const { roomId, requestedAt, openSeenAt } = participation.round;
+        const sessions = model.getSessions(roomId, participation.playerId);
+        for (const { frame, connection, at } of getFrames(participation, 'prompt')) {
           const [session] = sessions.filter(({ sessionId }) => sessionId === connection.sessionId);
           expect(
             frame.elapsed_us === undefined
               ? session.startAt <= openSeenAt
               : session.at >= requestedAt && frame.elapsed_us <= (at - requestedAt) * 1000,
-            () => `${turn.name}: elapsed_us ${frame.elapsed_us} at ${at} ms`,
+            () => `${participation.name}: elapsed_us ${frame.elapsed_us} at ${at} ms`,
           );
         }
       }
@@ -112,15 +112,15 @@ export const CONNECTION_CHECKS = [
         const questions = received.filter(({ frame }) => frame.type === 'ruling').map(({ frame }) => frame.question);
         for (let round = model.getRound(roomId, 1); round.ruling; round = model.getRound(roomId, round.question + 1)) {
           const { question, requestedAt, rulingSeenAt, name } = round;
-          const turn = round.turns.get(playerId);
-          if (!turn || !model.isSeated(turn)) continue;
+          const participation = round.participations.get(playerId);
+          if (!participation || !model.isSeated(participation)) continue;
           const wasLatest =
             rulingSeenAt < connection.at && model.getRound(roomId, question + 1).rulingSeenAt >= connection.at;
           if (wasLatest && received.some(({ at }) => at > welcomedAt + REPLAY_TIMEOUT_MS)) {
             expect(questions[0] >= question, () => `${name} did not follow the welcome of connection ${connectionId}`);
           } else if (welcomedAt < requestedAt && question < lastPrompt) {
             // A stalled gateway may skip a ruling that a hedged connection has delivered.
-            expect(getFrames(turn, 'ruling').length > 0, () => `${turn.name} got no ruling`);
+            expect(getFrames(participation, 'ruling').length > 0, () => `${participation.name} got no ruling`);
           }
         }
       }
@@ -128,18 +128,22 @@ export const CONNECTION_CHECKS = [
   },
   {
     name: 'C4 close_codes',
-    subject: 'connections got no error frame, no 4001, 4003 only after a reload, and 4004 only for an overdue join',
+    subject:
+      'connections got no error frame, 4001 only after a ban or close, 4003 only after a reload, and 4004 only for an overdue join',
     run(model, expect) {
       for (const connection of model.connections.values()) {
-        const { close, frames, connectionId } = connection;
+        const { close, frames, connectionId, roomId, playerId } = connection;
         const isAllowed =
           !close ||
+          close.byClient ||
+          (close.code === 4001 && close.reason === 'banned' && model.getBan(roomId, playerId).startAt < close.at) ||
+          (close.code === 4001 && close.reason === 'room_closed' && model.getClosure(roomId).startAt < close.at) ||
           [1001, 1006, 4002].includes(close.code) ||
           (close.code === 4004 && missedJoinTimeout(connection, close.at)) ||
           (close.code === 4003 && wasReplaced(model, connection, close.at));
         expect(
           isAllowed && frames.every(({ frame }) => frame.type !== 'error'),
-          () => `connection ${connectionId}: close code ${close?.code} or an error frame`,
+          () => `connection ${connectionId}: close code ${close?.code} (${close?.reason}) or an error frame`,
         );
       }
     },

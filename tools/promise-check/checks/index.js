@@ -1,11 +1,25 @@
 import { ANSWER_CHECKS } from './answers.js';
 import { CONNECTION_CHECKS } from './connections.js';
+import { ESTIMATE_CHECK } from './estimates.js';
 import { FAIRNESS_CHECKS } from './fairness.js';
+import { FEED_CHECKS } from './feeds.js';
+import { FLAG_CHECKS } from './flags.js';
 import { HOST_CHECKS } from './hosts.js';
 import { Model } from './model.js';
+import { MODERATION_CHECKS } from './moderation.js';
 import { RULING_CHECKS } from './rulings.js';
 
-const CHECKS = [...RULING_CHECKS, ...ANSWER_CHECKS, ...FAIRNESS_CHECKS, ...HOST_CHECKS, ...CONNECTION_CHECKS];
+const CHECKS = [
+  ...RULING_CHECKS,
+  ...ANSWER_CHECKS,
+  ...FAIRNESS_CHECKS,
+  ESTIMATE_CHECK,
+  ...FLAG_CHECKS,
+  ...MODERATION_CHECKS,
+  ...HOST_CHECKS,
+  ...FEED_CHECKS,
+  ...CONNECTION_CHECKS,
+];
 
 /** @param {import('../history.js').HistoryEvent[]} events @returns {import('../main.js').Result[]} */
 export function checkHistory(events) {

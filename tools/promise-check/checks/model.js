@@ -3,41 +3,45 @@
 /**
  * @import {Json, HistoryEvent, ConnectEvent, FrameEvent, CloseEvent, HttpEvent, PlanEvent} from '../history.js'
  * @typedef {ConnectEvent & {frames: FrameEvent[], close?: CloseEvent}} ConnectionRecord
+ * @typedef {{startAt: number, at: number}} Interval
  * @typedef {{sessionId: string, startAt: number, at: number}} SessionStart From the first connect to the first welcome.
  * @typedef {FrameEvent & {connection: ConnectionRecord}} FrameRecord
  * @typedef {{name: string, round: Round, playerId: string, plan?: PlanEvent, frames: FrameRecord[], reads: HttpEvent[],
- *   entry?: Json}} Turn One player's part in one question. `entry` is from the ranking.
+ *   entry?: Json}} Participation One player's part in one question. `entry` is from the ranking.
  * @typedef {{name: string, roomId: string, question: number, puts: HttpEvent[], reads: HttpEvent[], body?: Json,
- *   ruling?: Json, requestedAt: number, openSeenAt: number, rulingSeenAt: number, turns: Map<string, Turn>}} Round
+ *   judgementPuts: HttpEvent[], outcomeReads: HttpEvent[], ruling?: Json, requestedAt: number, openSeenAt: number, rulingSeenAt: number, participations: Map<string, Participation>}} Round
  *   The question opened between `requestedAt` and `openSeenAt`. Times of events that never happened are infinite.
  * @typedef {(condition: unknown, describeViolation: () => string) => void} Expect Counts one observation.
  * @typedef {{name: string, subject: string, run(model: Model, expect: Expect): void | string}} Check
  *   `subject` names the observations, and `run` may return further evidence.
  */
 
-/** @param {Turn} turn @param {string[]} types */
-export function getFrames(turn, ...types) {
-  return turn.frames.filter(({ frame }) => types.includes(frame.type));
+/** From docs/protocol.md. */
+const DEFAULT_ROOM_SETTINGS = { min_allowance_ms: 1000, max_link_delay_ms: 3000 };
+
+/** @param {Participation} participation @param {string[]} types */
+export function getFrames(participation, ...types) {
+  return participation.frames.filter(({ frame }) => types.includes(frame.type));
 }
 
-/** Returns the answers that carry a stamp from one of the player's prompts. @param {Turn} turn */
-export function getStampedAnswers(turn) {
-  const stamps = getFrames(turn, 'prompt').map(({ frame }) => frame.stamp);
-  return getFrames(turn, 'answer').filter(({ frame }) => stamps.includes(frame.stamp));
+/** Returns the answers that carry a stamp from one of the player's prompts. @param {Participation} participation */
+export function getStampedAnswers(participation) {
+  const stamps = getFrames(participation, 'prompt').map(({ frame }) => frame.stamp);
+  return getFrames(participation, 'answer').filter(({ frame }) => stamps.includes(frame.stamp));
 }
 
-/** Returns the replies to the bound answer. @param {Turn} turn */
-export function getVerdicts(turn) {
-  const replies = getFrames(turn, 'receipt', 'refusal');
+/** Returns the replies to the bound answer. @param {Participation} participation */
+export function getVerdicts(participation) {
+  const replies = getFrames(participation, 'receipt', 'refusal');
   return replies.filter(({ frame }) => !['invalid_stamp', 'conflicting_retry'].includes(frame.reason));
 }
 
-/** @param {Turn} turn */
+/** @param {Participation} participation */
 export function isExcluded({ round, playerId }) {
   return round.body.excluded_players?.includes(playerId) ?? false;
 }
 
-/** @param {{startAt: number, at: number}} interval @param {number} startAt @param {number} endAt */
+/** @param {Interval} interval @param {number} startAt @param {number} endAt */
 export function overlapsInterval(interval, startAt, endAt) {
   return interval.startAt <= endAt && interval.at >= startAt;
 }
@@ -51,6 +55,8 @@ export class Model {
   #rounds = new Map();
   /** @type {Map<string, SessionStart[]>} */
   #sessions = new Map();
+  /** From the first attempt of each write to its status 204, by method and path. @type {Map<string, Interval>} */
+  #writes = new Map();
 
   /** @param {HistoryEvent[]} events */
   constructor(events) {
@@ -64,14 +70,15 @@ export class Model {
     this.feedPages = this.requests.filter(({ path, status }) => path.startsWith('/v1/feeds/') && status === 200);
     for (const event of events) this.#addEvent(event);
     for (const { at, body } of this.feedPages) {
-      for (const { room_id, question } of body.rulings) this.#markRulingSeen(this.getRound(room_id, question), at);
+      for (const { room_id, question } of body.events ?? body.rulings)
+        if (question) this.#markRulingSeen(this.getRound(room_id, question), at);
     }
     this.openedRounds = [...this.#rounds.values()].filter(({ body }) => body);
     this.ruledRounds = this.openedRounds.filter(({ ruling }) => ruling);
     for (const round of this.ruledRounds) {
-      for (const entry of round.ruling.ranking) this.#getTurn(round, entry.player_id).entry = entry;
+      for (const entry of round.ruling.ranking) this.#getParticipation(round, entry.player_id).entry = entry;
     }
-    this.turns = this.ruledRounds.flatMap((round) => [...round.turns.values()]);
+    this.participations = this.ruledRounds.flatMap((round) => [...round.participations.values()]);
   }
 
   /** @param {string} roomId @param {number} question */
@@ -79,14 +86,54 @@ export class Model {
     const name = `${roomId} question ${question}`;
     const times = { requestedAt: Infinity, openSeenAt: Infinity, rulingSeenAt: Infinity };
     /** @type {Round} */
-    const round = this.#rounds.get(name) ?? { name, roomId, question, puts: [], reads: [], turns: new Map(), ...times };
+    const round = this.#rounds.get(name) ?? {
+      name,
+      roomId,
+      question,
+      puts: [],
+      judgementPuts: [],
+      outcomeReads: [],
+      reads: [],
+      participations: new Map(),
+      ...times,
+    };
     this.#rounds.set(name, round);
     return round;
   }
 
-  /** Returns whether the player had a welcome before the host asked for the question. @param {Turn} turn */
+  /** @param {string} roomId @param {string} playerId */
+  getBan(roomId, playerId) {
+    return this.#getWrite(`PUT /v1/rooms/${roomId}/bans/${encodeURIComponent(playerId)}`);
+  }
+
+  /** @param {string} roomId */
+  getClosure(roomId) {
+    return this.#getWrite(`POST /v1/rooms/${roomId}/close`);
+  }
+
+  /** @param {string} roomId */
+  getDeletion(roomId) {
+    return this.#getWrite(`DELETE /v1/rooms/${roomId}`);
+  }
+
+  /** A reload may outlast its question, and the new session then starts the next one late. @param {Participation} participation */
+  hasChangedSession({ round, playerId }) {
+    return this.getSessions(round.roomId, playerId).some((session) =>
+      overlapsInterval(session, round.requestedAt, round.rulingSeenAt),
+    );
+  }
+
+  /** @param {Round} round */
+  getFaults({ requestedAt, rulingSeenAt }) {
+    return this.faults.filter((fault) => overlapsInterval(fault, requestedAt, rulingSeenAt));
+  }
+
+  /** Returns whether the player had a welcome, and no ban, when the host asked for the question. @param {Participation} participation */
   isSeated({ round, playerId }) {
-    return this.getSessions(round.roomId, playerId).some(({ at }) => at < round.requestedAt);
+    return (
+      this.getSessions(round.roomId, playerId).some(({ at }) => at < round.requestedAt) &&
+      this.getBan(round.roomId, playerId).startAt > round.requestedAt
+    );
   }
 
   /** Returns the player's sessions, oldest first. @param {string} roomId @param {string} playerId */
@@ -120,21 +167,28 @@ export class Model {
 
   /** @param {string} nodeId @param {number} startAt @param {number} endAt */
   hasOutage(nodeId, startAt, endAt) {
-    return this.outages.some((outage) => outage.nodeId === nodeId && overlapsInterval(outage, startAt, endAt));
+    return this.outages.some(
+      (outage) => (outage.nodeId === nodeId || outage.cause === 'external') && overlapsInterval(outage, startAt, endAt),
+    );
   }
 
   /** @param {Round} round @param {string} playerId */
-  #getTurn(round, playerId) {
-    /** @type {Turn} */
-    const turn = round.turns.get(playerId) ?? {
+  #getParticipation(round, playerId) {
+    /** @type {Participation} */
+    const participation = round.participations.get(playerId) ?? {
       name: `${round.name} player ${playerId}`,
       round,
       playerId,
       frames: [],
       reads: [],
     };
-    round.turns.set(playerId, turn);
-    return turn;
+    round.participations.set(playerId, participation);
+    return participation;
+  }
+
+  /** @param {string} key */
+  #getWrite(key) {
+    return this.#writes.get(key) ?? { startAt: Infinity, at: Infinity };
   }
 
   /** @param {Round} round @param {number} at */
@@ -150,7 +204,7 @@ export class Model {
       const sessions = this.getSessions(roomId, playerId);
       if (sessions.at(-1)?.sessionId !== sessionId) sessions.push({ sessionId, startAt: at, at: Infinity });
     } else if (event.kind === 'plan') {
-      this.#getTurn(this.getRound(event.roomId, event.question), event.playerId).plan = event;
+      this.#getParticipation(this.getRound(event.roomId, event.question), event.playerId).plan = event;
     } else if (event.kind === 'http') {
       this.#addRequest(event);
     } else if ('connectionId' in event) {
@@ -171,7 +225,7 @@ export class Model {
     }
     if (frame.question === undefined) return;
     const round = this.getRound(roomId, frame.question);
-    this.#getTurn(round, playerId).frames.push({ ...event, connection });
+    this.#getParticipation(round, playerId).frames.push({ ...event, connection });
     if (frame.type === 'prompt') round.openSeenAt = Math.min(round.openSeenAt, at);
     if (frame.type === 'ruling') this.#markRulingSeen(round, at);
   }
@@ -179,18 +233,31 @@ export class Model {
   /** @param {HttpEvent} event */
   #addRequest(event) {
     const { path, status, request, body, at } = event;
-    if (path === '/v1/rooms' && status === 201) this.roomSettings.set(body.room_id, request);
+    if (path === '/v1/rooms' && status === 201)
+      this.roomSettings.set(body.room_id, { ...DEFAULT_ROOM_SETTINGS, ...request });
+    if (event.method !== 'GET') {
+      const key = `${event.method} ${path}`;
+      const write = this.#getWrite(key);
+      this.#writes.set(key, {
+        startAt: Math.min(write.startAt, event.startAt),
+        at: Math.min(write.at, status === 204 ? at : Infinity),
+      });
+    }
     const match = /^\/v1\/rooms\/([^/]+)\/questions\/(\d+)(?:\/answers\/(.+))?/.exec(path);
     if (!match) return;
     const round = this.getRound(match[1], Number(match[2]));
-    if (event.method === 'PUT') {
+    if (/\/(void$|disqualifications\/)/.test(path)) {
+      round.judgementPuts.push(event);
+    } else if (path.endsWith('/outcome')) {
+      round.outcomeReads.push(event);
+    } else if (event.method === 'PUT') {
       round.puts.push(event);
       round.requestedAt = Math.min(round.requestedAt, event.startAt);
       if (status !== 200 && status !== 201) return;
       round.body ??= request;
       round.openSeenAt = Math.min(round.openSeenAt, at);
     } else if (match[3]) {
-      this.#getTurn(round, decodeURIComponent(match[3])).reads.push(event);
+      this.#getParticipation(round, decodeURIComponent(match[3])).reads.push(event);
     } else {
       round.reads.push(event);
       if (status !== 200) return;

@@ -76,12 +76,12 @@ export const RULING_CHECKS = [
     name: 'P1 players_see_the_stored_ruling',
     subject: 'ruling frames matched the stored ruling',
     run(model, expect) {
-      for (const turn of model.turns) {
-        const expected = summarizeRuling(turn.round.ruling, turn.round.ruling.ranking.slice(0, 10));
-        for (const { frame } of getFrames(turn, 'ruling')) {
+      for (const participation of model.participations) {
+        const expected = summarizeRuling(participation.round.ruling, participation.round.ruling.ranking.slice(0, 10));
+        for (const { frame } of getFrames(participation, 'ruling')) {
           expect(
             isDeepStrictEqual(summarizeRuling(frame, frame.top), expected),
-            () => `${turn.name}: ${JSON.stringify(frame)}`,
+            () => `${participation.name}: ${JSON.stringify(frame)}`,
           );
         }
       }
@@ -89,9 +89,10 @@ export const RULING_CHECKS = [
   },
   {
     name: 'P1 durable_on_every_replica',
-    subject: 'rulings were in the stores of 3 replicas after the final kill of all nodes',
+    subject: 'rulings were in the stores of 3 replicas at the end',
     run(model, expect) {
       for (const round of model.openedRounds.filter(({ rulingSeenAt }) => rulingSeenAt < Infinity)) {
+        if (model.getDeletion(round.roomId).at < Infinity) continue;
         const reads = round.reads.filter(({ startAt, status }) => startAt >= model.auditAt && status === 200);
         const replicaCount = new Set(reads.map(({ nodeId }) => nodeId)).size;
         expect(replicaCount >= 3, () => `${round.name} is on ${replicaCount} replicas`);
@@ -103,9 +104,13 @@ export const RULING_CHECKS = [
     subject: 'reads that began after a prompt or ruling was seen did not deny it',
     run(model, expect) {
       for (const round of model.openedRounds) {
-        const reads = [...round.reads, ...[...round.turns.values()].flatMap((turn) => turn.reads)];
-        for (const { startAt, status, body, path, nodeId } of reads) {
-          if (isRetryable(status) || startAt <= round.openSeenAt) continue;
+        const reads = [
+          ...round.reads,
+          ...[...round.participations.values()].flatMap((participation) => participation.reads),
+        ];
+        for (const { startAt, at, status, body, path, nodeId } of reads) {
+          if (isRetryable(status) || startAt <= round.openSeenAt || at > model.getDeletion(round.roomId).startAt)
+            continue;
           const isCurrent = startAt > round.rulingSeenAt ? status === 200 && body.status !== 'pending' : status !== 404;
           expect(isCurrent, () => `${nodeId} answered ${status} to ${path} at ${startAt} ms`);
         }
@@ -157,6 +162,7 @@ export const RULING_CHECKS = [
     subject: 'cutoffs followed from the window or close_after, bounded the ranking and were never announced too low',
     run(model, expect) {
       for (const round of model.ruledRounds) {
+        if (round.ruling.close_reason === 'voided') continue;
         const { close_after: buzzer, answer_window_ms } = round.body;
         const { cutoff_us, ranking } = round.ruling;
         const closingEntry = buzzer && getQualifyingEntries(round)[buzzer.answer_count - 1];
@@ -164,7 +170,9 @@ export const RULING_CHECKS = [
           answer_window_ms * 1000,
           closingEntry ? closingEntry.reaction_us + buzzer.trailing_ms * 1000 : Infinity,
         );
-        const notices = [...round.turns.values()].flatMap((turn) => getFrames(turn, 'cutoff'));
+        const notices = [...round.participations.values()].flatMap((participation) =>
+          getFrames(participation, 'cutoff'),
+        );
         expect(
           cutoff_us === expected &&
             !(ranking.at(-1)?.reaction_us > expected) &&

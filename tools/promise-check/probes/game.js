@@ -165,8 +165,8 @@ export class Game {
   }
 
   /**
-   * Waits until the room has been responsive through every node for a total of `durationMs`, which the service therefore
-   * cannot credit to a player as lost time. A repeated answer is the sample, because its reply follows all pending commits.
+   * Waits until the room has been responsive through every node for a total of `durationMs`, in which the players'
+   * timers therefore ran. A refused answer is the sample, because its reply follows all pending commits.
    * @param {Json} prompt @param {number} durationMs
    */
   async waitForServiceTime(prompt, durationMs) {
@@ -175,7 +175,9 @@ export class Game {
     const addSample = async () => {
       const startAt = readClock();
       await sleep(SERVICE_SAMPLE_INTERVAL_MS);
-      await Promise.all(observers.map((observer) => observer.requestReply(createAnswer(prompt, 5))));
+      await Promise.all(
+        observers.map((observer) => observer.requestReply(createAnswer(prompt, Number.MAX_SAFE_INTEGER))),
+      );
       const sampleMs = readClock() - startAt;
       if (sampleMs <= MAX_SERVICE_SAMPLE_MS) serviceTimeMs += sampleMs;
       return serviceTimeMs >= durationMs;

@@ -32,7 +32,8 @@ export const HOST_API_PROBES = {
     for (const value of [-1, 1.5, '5', true])
       await assertProblem(createRoom({ min_allowance_ms: value }), 400, /min_allowance_ms/);
     for (const text of ['{', '[]', '{} {}', 'null']) await assertProblem(createRoom(text), 400);
-    const game = await Game.create(host, { min_allowance_ms: 30_000, max_link_delay_ms: 30_000, unknown: [1] });
+    await assertProblem(createRoom({ misspelled: 1 }), 400, /misspelled/);
+    const game = await Game.create(host, { min_allowance_ms: 30_000, max_link_delay_ms: 30_000 });
     const room = await host.pollResource(game.roomPath);
     assert.deepEqual([room.player_count, room.last_question, room.replicas.includes(room.primary)], [0, 0, true]);
   },

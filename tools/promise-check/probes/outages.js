@@ -1,16 +1,18 @@
 // Probes that need an idle cluster, or a fault at an exact point of a question.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
-import { getMaxEstimateMs } from '../checks/fairness.js';
 import { Host, isRetryable } from '../host.js';
-import { readClock, sleep, waitUntil } from '../time.js';
+import { sleep, waitUntil } from '../time.js';
 import { createAnswer, Game, SHORT_ALLOWANCE } from './game.js';
+import { expectRefusalOrFlag, openContestedQuestion } from './understatement.js';
 
 /** @import {Cluster} from '../cluster.js' */
 
+const MAX_ESTIMATE_NOISE_MS = 50;
+
 /**
  * Lets players on a follower's node see a prompt for `serviceTimeMs`, interrupts the primary, and expects a report of
- * 5 us to be refused on the same connection, after a reconnect or reload, on a third connection, and after 20 joins.
+ * 5 us to be refused on the same connection, and refused or flagged after a reconnect, reload, hedge or 20 joins.
  * @param {Cluster} cluster @param {number} serviceTimeMs
  * @param {(primary: import('../cluster.js').ClusterNode) => Promise<void>} interruptPrimary
  */
@@ -19,8 +21,8 @@ async function expectLowerBoundAfter(cluster, serviceTimeMs, interruptPrimary) {
   const [primaryIndex, firstIndex, secondIndex] = await game.getReplicaIndexes();
   const playerIds = ['connected', 'silent', 'reconnected', 'reloaded', 'hedged', 'hedged', 'repeated'];
   const [connected, silent] = await Promise.all(playerIds.map((playerId) => game.joinPlayer(playerId, firstIndex)));
-  await game.openQuestion();
-  await game.waitForServiceTime(await silent.readFrame('prompt'), serviceTimeMs);
+  const prompt = await openContestedQuestion(game);
+  await game.waitForServiceTime(prompt, serviceTimeMs);
   await interruptPrimary(cluster.manifest.nodes[primaryIndex]);
   const [currentPrimaryIndex] = await game.getReplicaIndexes();
   for (let joinCount = 0; joinCount < 20; joinCount++) {
@@ -29,18 +31,13 @@ async function expectLowerBoundAfter(cluster, serviceTimeMs, interruptPrimary) {
     await client.closeSocket(1001);
   }
   const clients = {
-    connected,
     reconnected: await game.joinPlayer('reconnected', secondIndex),
     reloaded: await game.joinPlayer('reloaded', secondIndex, 'second-session'),
     hedged: await game.joinPlayer('hedged', secondIndex),
     repeated: await game.joinPlayer('repeated', secondIndex),
   };
-  const unexpectedReplies = [];
-  for (const [playerId, client] of Object.entries(clients)) {
-    const reply = await client.requestReply(createAnswer(await client.readFrame('prompt'), 5));
-    if (reply !== 'excessive_delay') unexpectedReplies.push(`${playerId}: ${reply}`);
-  }
-  assert.deepEqual(unexpectedReplies, []);
+  assert.equal(await connected.requestReply(createAnswer(prompt, 5)), 'excessive_delay');
+  await expectRefusalOrFlag(game, clients, silent, serviceTimeMs);
 }
 
 /** @type {import('./game.js').ClusterProbes} */
@@ -50,22 +47,19 @@ export const OUTAGE_PROBES = {
 
   async "the silence of one player's own connections on an idle node does not reset the lower bound"(cluster) {
     const game = await Game.create(new Host(cluster.manifest), SHORT_ALLOWANCE);
-    const [client] = [await game.joinPlayer('a'), await game.joinPlayer('silent')];
-    await game.openQuestion();
-    await game.waitForServiceTime(await client.readFrame('prompt'), 4000);
+    const [, silent] = [await game.joinPlayer('a'), await game.joinPlayer('silent')];
+    await game.waitForServiceTime(await openContestedQuestion(game), 4000);
     for (const hedged of [await game.joinPlayer('a', 1), await game.joinPlayer('a', 1)]) hedged.answersPings = false;
     // Exceeds a ping interval plus the time that a node needs to detect an outage.
     await sleep(4000);
-    const rejoined = await game.joinPlayer('a', 2);
-    assert.equal(await rejoined.requestReply(createAnswer(await rejoined.readFrame('prompt'), 5)), 'excessive_delay');
+    await expectRefusalOrFlag(game, { a: await game.joinPlayer('a', 2) }, silent, 8000);
   },
 
   async 'joining continuously does not stop the lower bound'(cluster) {
     const game = await Game.create(new Host(cluster.manifest), { max_link_delay_ms: 5500 });
-    const [client] = [await game.joinPlayer('a'), await game.joinPlayer('silent')];
+    const [, silent] = [await game.joinPlayer('a'), await game.joinPlayer('silent')];
     const join = await game.createJoin('a');
-    await game.openQuestion();
-    const prompt = await client.readFrame('prompt');
+    const prompt = await openContestedQuestion(game);
     let isJoining = true;
     const joinContinuously = async () => {
       // Connecting in advance leaves hardly any time between two joins.
@@ -79,26 +73,27 @@ export const OUTAGE_PROBES = {
       }
     };
     await Promise.all([joinContinuously(), game.waitForServiceTime(prompt, 8000).finally(() => (isJoining = false))]);
-    assert.equal(await (await game.joinPlayer('a')).requestReply(createAnswer(prompt, 5)), 'excessive_delay');
+    await expectRefusalOrFlag(game, { a: await game.joinPlayer('a') }, silent, 8000);
   },
 
   async 'a pause beyond max_link_delay_ms neither refuses an answer nor enters its delay estimate'(cluster) {
     const game = await Game.create(new Host(cluster.manifest), { min_allowance_ms: 3000, max_link_delay_ms: 3000 });
-    const joinedAt = readClock();
     const client = await game.joinPlayer('a');
+    await game.openQuestion();
+    await client.requestReply(createAnswer(await client.readFrame('prompt'), 5));
+    await game.readRuling();
+    const previousEstimateMs = (await game.readOutcome('a')).evidence.predicted_delay_ms;
     await game.openQuestion({ answer_window_ms: 100 });
     const prompt = await client.readFrame('prompt');
-    let maxRoundTripMs = 0;
     await cluster.pauseNodes(cluster.manifest.nodes, async () => {
-      maxRoundTripMs = readClock() - joinedAt;
       await sleep(100);
-      client.sendFrame({ type: 'displayed', question: 1 });
+      client.sendFrame({ type: 'displayed', question: 2 });
       client.sendFrame(createAnswer(prompt, 100_000));
       await sleep(4000);
     });
     assert.equal((await client.readFrame('receipt', 'refusal')).type, 'receipt');
     const { evidence } = await game.readOutcome('a');
-    assert.ok(evidence.predicted_delay_ms <= getMaxEstimateMs(maxRoundTripMs), JSON.stringify(evidence));
+    assert.ok(evidence.predicted_delay_ms <= previousEstimateMs + MAX_ESTIMATE_NOISE_MS, JSON.stringify(evidence));
   },
 
   async 'without a quorum, a primary shows no welcome, prompt, verdict, cutoff, ruling or negative read'(cluster) {
@@ -150,7 +145,6 @@ export const OUTAGE_PROBES = {
   },
 
   async 'a crash of the primary neither disconnects the players of other nodes nor resets their lower bound'(cluster) {
-    // A player with two connections is credited with 5 s, in which the loss of one may have gone unnoticed.
-    await expectLowerBoundAfter(cluster, 12_000, (primary) => cluster.stopNode(primary));
+    await expectLowerBoundAfter(cluster, 4000, (primary) => cluster.stopNode(primary));
   },
 };

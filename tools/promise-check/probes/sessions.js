@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { sleep, waitUntil } from '../time.js';
 import { createAnswer, Game, SHORT_ALLOWANCE, startQuestion } from './game.js';
+import { expectRefusalOrFlag, openContestedQuestion } from './understatement.js';
 
 /** @type {import('./game.js').Probes} */
 export const SESSION_PROBES = {
@@ -89,32 +90,37 @@ export const SESSION_PROBES = {
 
   async 'a reconnect, a reload or a new seat does not reset the lower bound'(host) {
     const game = await Game.create(host, SHORT_ALLOWANCE);
-    const [leaving] = await game.joinPlayers('leaving', 'a', 'b', 'c');
-    await game.openQuestion();
-    const prompt = await leaving.readFrame('prompt');
+    const [leaving, silent] = await game.joinPlayers('leaving', 'silent', 'a', 'b');
+    const prompt = await openContestedQuestion(game);
     await game.waitForServiceTime(prompt, 4000);
-    for (const client of [await game.joinPlayer('a', 2), await game.joinPlayer('b', 0, 'second-session')]) {
-      assert.equal(await client.requestReply(createAnswer(await client.readFrame('prompt'), 5)), 'excessive_delay');
-    }
     await leaving.closeSocket(1000);
     await game.waitForPlayerCount(3);
-    assert.notEqual(await (await game.joinPlayer('leaving', 1)).requestReply(createAnswer(prompt, 5)), 'receipt');
+    const clients = {
+      a: await game.joinPlayer('a', 2),
+      b: await game.joinPlayer('b', 0, 'second-session'),
+      leaving: await game.joinPlayer('leaving', 1),
+    };
+    await expectRefusalOrFlag(game, clients, silent, 4000);
   },
 
-  async 'steady under-reporting is ranked as reported, and flagged unexplained_delay'(host) {
+  async 'a win by understating 200 ms is flagged on the first answer, and after each leave and rejoin'(host) {
     const game = await Game.create(host);
-    const client = await game.joinPlayer('a');
-    const flagLists = [];
     while (game.question < 4) {
-      await game.openQuestion();
-      const prompt = await client.readFrame('prompt');
-      await game.waitForServiceTime(prompt, 1500);
+      const client = await game.joinPlayer('a', game.question, `session-${game.question}`);
+      const prompt = await openContestedQuestion(game);
+      await client.readFrame('prompt');
+      await sleep(200);
       assert.equal(await client.requestReply(createAnswer(prompt, 5)), 'receipt');
-      const [{ reaction_us, flags }] = (await game.readRuling()).ranking;
-      assert.equal(reaction_us, 5);
-      flagLists.push(flags);
+      const { winner, winner_verified, ranking } = await game.readRuling();
+      const { evidence } = await game.readOutcome('a');
+      assert.deepEqual(
+        [winner, winner_verified, ranking[0].flags],
+        ['a', false, ['unexplained_delay']],
+        JSON.stringify(evidence),
+      );
+      await client.closeSocket(1000);
+      await game.waitForPlayerCount(0);
     }
-    assert.deepEqual([flagLists[0], flagLists.flat()[0]], [[], 'unexplained_delay']);
   },
 
   async 'a player who answers no ping is not awaited, but stays eligible'(host) {

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { checkHistory } from '../checks/index.js';
+import { PRIVATE_REASON } from '../moderation.js';
 import { createHistory } from './history-fixture.js';
 
 /** @import {Json} from '../history.js' */
@@ -18,6 +19,11 @@ function findRequest(events, pathSuffix) {
 /** @param {Json[]} events */
 function findRuling(events, question = 1) {
   return findRequest(events, `/${question}/ruling`).body;
+}
+
+/** @param {Json[]} events @param {number} question */
+function findSoloRuling(events, question) {
+  return findRequest(events, `/m/questions/${question}/ruling?wait_ms=1`).body;
 }
 
 /** @param {Json[]} events @param {string} checkName */
@@ -79,17 +85,59 @@ const DEFECTS = {
   },
   'P5 failures_lose_no_answer': { 'an answer lost in a kill': (events) => findRuling(events, 3).ranking.shift() },
   'P6 slow_links_lose_no_answer': { 'an early close': (events) => findRuling(events, 1).ranking.shift() },
+  'P6 reloads_lose_no_answer': { 'a close during a reload': (events) => findRuling(events, 3).ranking.pop() },
   'P7 pauses_lose_no_answer': { 'an answer lost in a pause': (events) => findRuling(events, 2).ranking.shift() },
   'P7 pauses_leave_estimates': {
-    'a pause counted as link delay': (events) => (findRequest(events, '/fast').body.evidence.predicted_delay_ms = 80),
+    'a pause counted as link delay': (events) => (findRequest(events, '/fast').body.evidence.predicted_delay_ms = 101),
   },
-  'H1 one_body_opens': { 'two accepted bodies': (events) => (findRequest(events, '/questions/1').status = 200) },
-  'H2 feed_is_complete': { 'a gap': (events) => findRequest(events, 'limit=100').body.rulings.splice(1, 1) },
-  'H2 feed_is_stable': { 'another order': (events) => findRequest(events, 'limit=3').body.rulings.reverse() },
-  'H3 errors_are_problem_documents': {
-    'status 500': (events) => (findRequest(events, '/questions/1').status = 500),
-    'status 503 without Retry-After': (events) => (findRequest(events, '/questions/1').status = 503),
+  'F1 verified_wins_are_proven': {
+    'a verified understatement': (events) => (findSoloRuling(events, 2).winner_verified = true),
+    'a verified win at the time limit': (events) => (findSoloRuling(events, 1).close_reason = 'time_limit'),
   },
+  'F2 understated_wins_are_flagged': { 'a missing flag': (events) => findSoloRuling(events, 2).ranking[0].flags.pop() },
+  'F3 explained_wins_are_not_flagged': {
+    'a flag on a steady link': (events) => findSoloRuling(events, 1).ranking[0].flags.push('unexplained_delay'),
+    'a proven win that is not verified': (events) => (findSoloRuling(events, 1).winner_verified = false),
+  },
+  'J1 judgements_apply_once': {
+    'a counted retry': (events) => findRequest(events, 'disqualifications/solo').body.sequence++,
+    'a replaced reason': (events) => (findRequest(events, 'disqualifications/solo').body.reason = 'other'),
+    'a void without a request': (events) => (findRuling(events).close_reason = 'voided'),
+  },
+  'J2 outcomes_follow_judgements': {
+    'a lost judgement': (events) =>
+      Object.assign(findRequest(events, '/outcome').body, { judgements: [], winner: 'solo' }),
+    'a disqualified winner': (events) => (findRequest(events, '/outcome').body.winner = 'solo'),
+    'a disqualified winner in a frame': (events) => (findFrame(events, 'outcome').winner = 'solo'),
+  },
+  'J3 reasons_are_private': { 'a leaked reason': (events) => (findFrame(events, 'outcome').reason = PRIVATE_REASON) },
+  'R1 bans_hold': {
+    'a welcome': (events) => events.push({ kind: 'received', at: 8160, connectionId: 4, frame: { type: 'welcome' } }),
+    'a rank': (events) => Object.assign(findRequest(events, '/bans/solo'), { startAt: 4950, at: 4960 }),
+  },
+  'R2 closed_rooms_are_final': {
+    'a new question': (events) => (findRequest(events, '/m/questions/3').status = 201),
+    'a new judgement': (events) => (findRequest(events, '/close').at = 5950),
+  },
+  'R3 deleted_rooms_stay_deleted': {
+    'a readable room': (events) => (findRequest(events, '/rooms/m').status = 200),
+    'a result in the feed': (events) => findRequest(events, 'limit=100').body.rulings.push(findSoloRuling(events, 1)),
+  },
+  'H1 one_body_opens': { 'two accepted bodies': (events) => (findRequest(events, '/r/questions/1').status = 200) },
+  'H2 errors_are_problem_documents': {
+    'status 500': (events) => (findRequest(events, '/r/questions/1').status = 500),
+    'status 503 without Retry-After': (events) => (findRequest(events, '/r/questions/1').status = 503),
+  },
+  'H3 feed_is_complete': {
+    'a gap': (events) => findRequest(events, 'limit=100').body.rulings.splice(1, 1),
+    'another winner_verified': (events) => (findRequest(events, 'limit=100').body.rulings[0].winner_verified = true),
+  },
+  'H3 events_are_complete': {
+    'a gap': (events) => findRequest(events, 'limit=9').body.events.at(-1).position++,
+    'a lost deletion': (events) => findRequest(events, 'limit=9').body.events.pop(),
+    'another winner': (events) => (findRequest(events, 'limit=9').body.events[0].winner = 'fast'),
+  },
+  'H3 feed_is_stable': { 'another order': (events) => findRequest(events, 'limit=3').body.rulings.reverse() },
   'C1 prompts_are_faithful': {
     'a leaked solution': (events) => (findFrame(events, 'prompt').extra = ['secret']),
     "the losing host's prompt": (events) => (findFrame(events, 'prompt').prompt = 'other'),
@@ -115,11 +163,25 @@ test('an empty history passes no check', () => {
   assert.ok(checkHistory([]).every(({ verdict }) => verdict === 'UNTESTED'));
 });
 
-test('a stall of the checker excuses a lost answer only if it exhausts the allowance', () => {
-  for (const [stallMs, expected] of Object.entries({ 400: 'FAIL', 600: 'PASS' })) {
-    const events = [...createHistory(), { kind: 'stall', startAt: 1100, at: 1100 + Number(stallMs) }];
+test('a stall of the checker explains a lost answer only if its measured delay exceeds the allowance', () => {
+  for (const [stallMs, delayMs, expected] of /** @type {const} */ ([
+    [700, 0, 'FAIL'],
+    [400, 700, 'FAIL'],
+    [700, 700, 'PASS'],
+  ])) {
+    const events = [...createHistory(), { kind: 'stall', startAt: 1100, at: 1100 + stallMs }];
     findRuling(events).ranking.shift();
+    for (const event of events.filter(({ frame }) => frame?.type === 'answer')) event.at += delayMs;
     assert.equal(getVerdict(events, 'P6 slow_links_lose_no_answer'), expected);
+  }
+});
+
+test('the time limit explains a lost answer only after 60 s', () => {
+  for (const [durationMs, expected] of Object.entries({ 50_000: 'FAIL', 60_000: 'UNTESTED' })) {
+    const events = createHistory();
+    Object.assign(findRuling(events, 3), { close_reason: 'time_limit', winner_verified: false }).ranking.shift();
+    for (const event of events.filter(({ at }) => at >= 3900)) event.at += Number(durationMs);
+    assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), expected);
   }
 });
 
@@ -143,32 +205,6 @@ test('close code 4004 is correct only for a join that is overdue', () => {
       { kind: 'close', at: 12_000, connectionId: 1, code: 4004, byClient: false },
     ];
     assert.equal(getVerdict(events, 'C4 close_codes'), expected);
-  }
-});
-
-test('a long client partition excuses a lost answer only on a node with one player', () => {
-  const events = [
-    ...createHistory(),
-    { kind: 'outage', startAt: 3020, at: 5600, nodeId: 'n1', cause: 'client_partition' },
-  ];
-  findRuling(events, 3).ranking.shift();
-  assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), 'FAIL');
-  events.findLast(({ kind }) => kind === 'connect').nodeId = 'n2';
-  assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), 'PASS');
-});
-
-test('a brief client partition excuses a lost answer only if it exhausts the allowance', () => {
-  for (const [outageMs, expected] of Object.entries({ 400: 'FAIL', 600: 'PASS' })) {
-    const outage = {
-      kind: 'outage',
-      startAt: 3020,
-      at: 3020 + Number(outageMs),
-      nodeId: 'n1',
-      cause: 'client_partition',
-    };
-    const events = [...createHistory(), outage];
-    findRuling(events, 3).ranking.shift();
-    assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), expected);
   }
 });
 

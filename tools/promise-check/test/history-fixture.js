@@ -1,4 +1,5 @@
 import { computeDigest } from '../checks/rulings.js';
+import { PRIVATE_REASON } from '../moderation.js';
 
 /** @import {Json} from '../history.js' */
 
@@ -14,6 +15,12 @@ function createRequest(at, path, status, fields) {
   return { kind: 'http', startAt: at - 5, at, nodeId: 'n1', method: 'GET', path, status, bodyHash: 'hash', ...fields };
 }
 
+/** @param {Json} fields */
+function addDigest(fields) {
+  const ruling = { ...fields, close_reason: 'all_responded' };
+  return { ...ruling, digest: computeDigest(ruling) };
+}
+
 /** @param {number} question */
 function createRuling(question) {
   const ranking = PLAYERS.map(({ playerId, reactionUs }, index) => ({
@@ -25,7 +32,7 @@ function createRuling(question) {
     flags: [],
   }));
   const ruling = { room_id: 'r', question, cutoff_us: 1_000_000, winner: 'slow', ranked_count: 2, ranking };
-  return { ...ruling, digest: computeDigest(ruling) };
+  return addDigest({ ...ruling, winner_verified: false });
 }
 
 /** Question N opens at N seconds and is ruled 900 ms later. @param {number} question */
@@ -77,12 +84,94 @@ function createRound(question) {
   ];
 }
 
-/** Returns a correct history of three questions: undisturbed, during a pause and during a kill. @returns {Json[]} */
+/** Question 1 of room `m` has an honest, verified winner, and question 2 a flagged one who under-reports. @param {number} question */
+function createSoloRound(question) {
+  const isHonest = question === 1;
+  const at = 3000 + question * 1000;
+  const reactionMs = isHonest ? 200 : 800;
+  const path = `/v1/rooms/m/questions/${question}`;
+  const request = { prompt: 'text', answer_window_ms: 500, min_reaction_ms: 0 };
+  const answer = { reaction_us: 200_000, choice: 'a' };
+  const ranking = [
+    { rank: 1, player_id: 'solo', ...answer, correct: null, flags: isHonest ? [] : ['unexplained_delay'] },
+  ];
+  const body = addDigest({
+    room_id: 'm',
+    question,
+    cutoff_us: 500_000,
+    winner: 'solo',
+    winner_verified: isHonest,
+    ranked_count: 1,
+    ranking,
+  });
+  const plan = {
+    behavior: isHonest ? 'honest' : 'under_report',
+    reactionUs: reactionMs * 1000,
+    downlinkMs: 5,
+    uplinkMs: 5,
+  };
+  return [
+    { kind: 'plan', at, roomId: 'm', question, playerId: 'solo', profile: 'steady_slow', ...plan },
+    createRequest(at, path, 201, { method: 'PUT', request }),
+    { kind: 'received', at, connectionId: 3, frame: { type: 'prompt', question, stamp: 'stamp', ...request } },
+    {
+      kind: 'sent',
+      at: at + reactionMs + 10,
+      connectionId: 3,
+      frame: { type: 'answer', question, stamp: 'stamp', ...answer },
+    },
+    { kind: 'received', at: at + reactionMs + 15, connectionId: 3, frame: { type: 'receipt', question, ...answer } },
+    {
+      kind: 'received',
+      at: at + 850,
+      connectionId: 3,
+      frame: { type: 'ruling', ...body, top: ranking, you: { status: 'ranked', ...ranking[0] } },
+    },
+    createRequest(at + 900, `${path}/ruling?wait_ms=1`, 200, { body }),
+  ];
+}
+
+/** Room `m` has a disqualification, a ban, a close and a deletion. */
+function createModeratedRoom() {
+  const rounds = /** @type {Json[]} */ ([1, 2].flatMap(createSoloRound));
+  const judgement = { sequence: 1, kind: 'disqualification', player_id: 'solo', reason: PRIVATE_REASON };
+  const outcome = { digest: rounds.at(-1).body.digest, winner: null, judgements: [judgement] };
+  const problem = { contentType: 'application/problem+json', body: { code: 'code', detail: 'text' } };
+  const owner = { roomId: 'm', playerId: 'solo', sessionId: 's', nodeId: 'n3' };
+  return [
+    createRequest(10, '/v1/rooms', 201, { body: { room_id: 'm' } }),
+    { kind: 'connect', at: 40, connectionId: 3, ...owner },
+    { kind: 'received', at: 50, connectionId: 3, frame: { type: 'welcome' } },
+    ...rounds,
+    ...[201, 200].map((status) =>
+      createRequest(6000, '/v1/rooms/m/questions/2/disqualifications/solo', status, { method: 'PUT', body: judgement }),
+    ),
+    {
+      kind: 'received',
+      at: 6010,
+      connectionId: 3,
+      frame: { type: 'outcome', question: 2, judgement_count: 1, winner: null },
+    },
+    createRequest(6100, '/v1/rooms/m/questions/2/outcome', 200, { body: outcome }),
+    createRequest(8100, '/v1/rooms/m/bans/solo', 204, { method: 'PUT' }),
+    { kind: 'close', at: 8100, connectionId: 3, code: 4001, reason: 'banned', byClient: false },
+    { kind: 'connect', at: 8150, connectionId: 4, ...owner },
+    createRequest(8200, '/v1/rooms/m/close', 204, { method: 'POST' }),
+    createRequest(8300, '/v1/rooms/m/questions/3', 409, { method: 'PUT', ...problem }),
+    createRequest(8400, '/v1/rooms/m', 204, { method: 'DELETE' }),
+    createRequest(8500, '/v1/rooms/m', 410, problem),
+  ];
+}
+
+/** Returns a correct history. Room `r` has three questions: undisturbed, during a pause and during a kill. @returns {Json[]} */
 export function createHistory() {
   const questions = [1, 2, 3];
-  const rulings = questions
-    .map(createRuling)
-    .map(({ room_id, question, winner, digest }) => ({ room_id, question, winner, digest }));
+  const rulings = questions.map(createRuling);
+  const feedEvents = [
+    ...rulings.map((ruling) => ({ type: 'ruling', ...ruling })),
+    ...[1, 2, 2].map((question) => ({ type: 'erased', room_id: 'm', question })),
+    ...['room_closed', 'room_deleted'].map((type) => ({ type, room_id: 'm' })),
+  ].map((event, index) => ({ position: index + 1, ...event }));
   const events = [
     createRequest(10, '/v1/rooms', 201, {
       request: { min_allowance_ms: 1200, max_link_delay_ms: 3000 },
@@ -92,14 +181,18 @@ export function createHistory() {
       { kind: 'connect', at: 20, connectionId, roomId: 'r', playerId, sessionId: 's', nodeId: 'n1' },
       { kind: 'received', at: 30, connectionId, frame: { type: 'welcome' } },
       { kind: 'received', at: 30, connectionId, frame: { type: 'ping', id: 1, next_ms: 6000 } },
-      { kind: 'close', at: 8000, connectionId, code: 1006, byClient: true },
+      { kind: 'close', at: 8000, connectionId, code: 1006, byClient: false },
     ]),
     ...questions.flatMap(createRound),
+    ...createModeratedRoom(),
+    { kind: 'connect', at: 3400, connectionId: 5, roomId: 'r', playerId: 'fast', sessionId: 'reloaded', nodeId: 'n3' },
+    { kind: 'received', at: 3410, connectionId: 5, frame: { type: 'welcome' } },
     { kind: 'outage', startAt: 2020, at: 2700, nodeId: 'n1', cause: 'pause' },
     { kind: 'fault', startAt: 2020, at: 2700, nodeId: 'n1', action: 'pause' },
     { kind: 'fault', startAt: 3020, at: 3700, nodeId: 'n2', action: 'kill' },
     createRequest(4000, '/v1/feeds/0?limit=3', 200, { body: { rulings } }),
     { kind: 'audit', at: 9000 },
+    createRequest(9200, '/v1/feeds/0/events?limit=9', 200, { body: { events: feedEvents } }),
     createRequest(9200, '/v1/feeds/0?limit=100', 200, { body: { rulings } }),
   ];
   // The round trip through JSON removes shared references, so that a test changes only one event.

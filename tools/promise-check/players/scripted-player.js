@@ -1,47 +1,39 @@
-import { randomUUID } from 'node:crypto';
+import { readClock } from '../time.js';
 import { BEHAVIORS } from './behaviors.js';
-import { Connection } from './connection.js';
-import { readClock } from './time.js';
+import { Connection } from './scripted-connection.js';
 
 /**
- * @typedef {import('./history.js').Json} Json
- * @typedef {{player_id: string, token: string, endpoints: string[]}} Grant
- * @typedef {{host: import('./host.js').Host, network: import('./network.js').Network,
- *   recorder: import('./history.js').Recorder}} Environment
- * @typedef {{prompt: Json, plan: import('./history.js').Plan, displayedAt: number, cutoffUs: number,
- *   onRuling?: () => void}} Turn One session's state for one question.
+ * @typedef {import('../history.js').Json} Json
+ * @typedef {{prompt: Json, plan: import('../history.js').Plan, displayedAt: number, cutoffUs: number,
+ *   onRuling?: () => void}} Participation One session's state for one question.
  */
 
 const MAX_CONNECTION_COUNT = 3;
 const ABANDON_AFTER_MS = 2000;
 
-/** A client that reconnects, hedges and resends as the protocol prescribes, and answers according to its plans. */
-export class Player {
-  sessionId = randomUUID();
-  link = { downlinkMs: 0, uplinkMs: 0 };
-  /** @type {Map<number, import('./history.js').Plan>} */
-  plans = new Map();
+/** A second client, for behaviors that the SDK does not permit. Like the clients of release 0.1.0, it ignores `move`. */
+export class ScriptedPlayer {
+  endpointIndex = 0;
   /** @type {Connection[]} */
   connections = [];
   /** Answers without a reply, and passes without a ruling. @type {Json[]} */
   pendingFrames = [];
-  /** @type {Map<number, Turn>} */
-  #turns = new Map();
+  /** @type {Map<number, Participation>} */
+  #participations = new Map();
   #failureCount = 0;
   #retryAt = 0;
+  #isStopped = false;
 
-  /** @param {Environment} environment @param {string} roomId @param {Grant} grant @param {number} endpointIndex */
-  constructor(environment, roomId, grant, endpointIndex) {
-    this.environment = environment;
-    this.roomId = roomId;
-    this.grant = grant;
-    this.endpointIndex = endpointIndex;
+  /** @param {import('./device.js').Device} device */
+  constructor(device) {
+    this.device = device;
     this.watchdog = setInterval(() => this.#ensureConnection(), 100);
     this.openConnection();
   }
 
   openConnection() {
-    const { endpoints } = this.grant;
+    if (this.#isStopped) return;
+    const { endpoints } = this.device.grant;
     if (this.connections.length >= Math.min(MAX_CONNECTION_COUNT, new Set(endpoints).size)) return;
     const url = endpoints[this.endpointIndex++ % endpoints.length];
     if (this.connections.some((connection) => connection.url === url)) this.openConnection();
@@ -50,26 +42,31 @@ export class Player {
 
   /** @param {Connection[]} connections */
   dropConnections(connections = this.connections) {
-    connections.forEach((connection) => connection.terminate());
+    connections.forEach((connection) => connection.socket.terminate());
     this.connections = this.connections.filter((connection) => !connections.includes(connection));
   }
 
   reloadPage() {
     this.dropConnections();
-    this.sessionId = randomUUID();
+    this.device.renewSessionId();
     this.pendingFrames = [];
-    this.#turns.clear();
+    this.#participations.clear();
     this.openConnection();
   }
 
+  hasPendingAnswer() {
+    return this.pendingFrames.some(({ type }) => type === 'answer');
+  }
+
   stop() {
+    this.#isStopped = true;
     clearInterval(this.watchdog);
     this.dropConnections();
   }
 
-  /** @param {Turn} turn */
-  isCurrentSession(turn) {
-    return this.#turns.get(turn.prompt.question) === turn;
+  /** @param {Participation} participation */
+  isCurrentSession(participation) {
+    return this.#participations.get(participation.prompt.question) === participation;
   }
 
   /** Sends an answer or a pass on every connection, and again after each later welcome. @param {Json} frame */
@@ -80,20 +77,20 @@ export class Player {
 
   /** @param {Connection} connection @param {Json} frame */
   handleFrame(connection, frame) {
-    const turn = this.#turns.get(frame.question);
+    const participation = this.#participations.get(frame.question);
     if (frame.type === 'welcome') {
       this.#failureCount = 0;
       this.pendingFrames.forEach((pending) => connection.sendFrame(pending));
-    } else if (frame.type === 'prompt' && !turn) {
-      this.#startTurn(connection, frame);
-    } else if (frame.type === 'cutoff' && turn) {
-      turn.cutoffUs = Math.min(turn.cutoffUs, frame.cutoff_us);
+    } else if (frame.type === 'prompt' && !participation) {
+      this.#startParticipation(connection, frame);
+    } else if (frame.type === 'cutoff' && participation) {
+      participation.cutoffUs = Math.min(participation.cutoffUs, frame.cutoff_us);
     } else if (frame.type === 'receipt' || (frame.type === 'refusal' && frame.reason !== 'invalid_stamp')) {
       this.#removePendingFrames('answer', frame.question);
     } else if (frame.type === 'ruling') {
       this.#removePendingFrames('pass', frame.question);
-      turn?.onRuling?.();
-      delete turn?.onRuling;
+      participation?.onRuling?.();
+      delete participation?.onRuling;
       // Hedged connections survive a few questions, so that faults also hit sessions with several.
       if (frame.question % 3 === 0) this.dropConnections(this.connections.filter((other) => other !== connection));
     }
@@ -112,13 +109,13 @@ export class Player {
   }
 
   /** @param {Connection} connection @param {Json} prompt */
-  #startTurn(connection, prompt) {
-    const plan = this.plans.get(prompt.question);
+  #startParticipation(connection, prompt) {
+    const plan = this.device.plans.get(prompt.question);
     connection.sendFrame({ type: 'displayed', question: prompt.question });
     if (!plan) return this.submitFrame({ type: 'pass', question: prompt.question });
-    const turn = { prompt, plan, displayedAt: readClock(), cutoffUs: prompt.answer_window_ms * 1000 };
-    this.#turns.set(prompt.question, turn);
-    void BEHAVIORS[prompt.elapsed_us === undefined ? plan.behavior : 'honest'](this, turn);
+    const participation = { prompt, plan, displayedAt: readClock(), cutoffUs: prompt.answer_window_ms * 1000 };
+    this.#participations.set(prompt.question, participation);
+    void BEHAVIORS[prompt.elapsed_us === undefined ? plan.behavior : 'honest'](this, participation);
   }
 
   #ensureConnection() {

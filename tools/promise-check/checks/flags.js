@@ -1,0 +1,92 @@
+// F1 to F3: flags and `winner_verified`, judged by the true reactions and by bounds that the clients measured.
+import { getFrames, getStampedAnswers, getVerdicts } from './model.js';
+
+/** @import {Json} from '../history.js' */
+/** @import {Check, Model, Participation} from './model.js' */
+
+/** A verified winner's true reaction is at most this much slower than the runner-up's. */
+const VERIFIED_TOLERANCE_MS = 50;
+/** A page script that understates by this much beyond its margin is refused or flagged. */
+const FLAGGED_UNDERSTATEMENT_MS = 100;
+
+/** Returns each winner with the reaction that it had to beat. @param {Model} model */
+function getWins(model) {
+  return model.ruledRounds.flatMap(({ ruling, participations }) => {
+    const winner = participations.get(ruling.winner);
+    const [, runnerUp] = ruling.ranking.filter((/** @type {Json} */ { correct }) => correct !== false);
+    const runnerUpMs = (runnerUp?.reaction_us ?? ruling.cutoff_us) / 1000;
+    return winner?.entry && getStampedAnswers(winner).length > 0 ? { winner, runnerUpMs } : [];
+  });
+}
+
+/** @param {Participation} participation */
+function getMinRoundTripMs(participation) {
+  return getStampedAnswers(participation)[0].at - getFrames(participation, 'prompt')[0].at;
+}
+
+/** @param {Participation} participation */
+function getMaxRoundTripMs(participation) {
+  return (getVerdicts(participation)[0]?.at ?? Infinity) - participation.round.requestedAt;
+}
+
+/** @param {Participation} participation */
+function isFlagged({ entry }) {
+  return entry.flags.length > 0;
+}
+
+/** @param {Model} model @param {Participation} winner @param {number} runnerUpMs */
+function describeWin(model, winner, runnerUpMs) {
+  const { name, entry, round } = winner;
+  const roundTripMs = `${Math.floor(getMinRoundTripMs(winner))} to ${Math.ceil(getMaxRoundTripMs(winner))}`;
+  const actions = model.getFaults(round).map(({ action }) => action);
+  return `${name}: reaction_us ${entry.reaction_us}, round trip ${roundTripMs} ms, runner-up ${runnerUpMs} ms, flags [${entry.flags}], winner_verified ${round.ruling.winner_verified}, faults: ${actions}`;
+}
+
+/** @type {Check[]} */
+export const FLAG_CHECKS = [
+  {
+    name: 'F1 verified_wins_are_proven',
+    subject: `verified winners had a round trip within ${VERIFIED_TOLERANCE_MS} ms of the runner-up's reaction, and no time limit`,
+    run(model, expect) {
+      for (const { winner, runnerUpMs } of getWins(model)) {
+        const { winner_verified, close_reason } = winner.round.ruling;
+        if (!winner_verified) continue;
+        const isProven = getMinRoundTripMs(winner) <= runnerUpMs + VERIFIED_TOLERANCE_MS;
+        expect(isProven && close_reason !== 'time_limit', () => describeWin(model, winner, runnerUpMs));
+      }
+    },
+  },
+  {
+    name: 'F2 understated_wins_are_flagged',
+    subject: `wins by understating over ${FLAGGED_UNDERSTATEMENT_MS} ms beyond the margin were flagged`,
+    run(model, expect) {
+      for (const { winner, runnerUpMs } of getWins(model)) {
+        const { plan } = winner;
+        if (plan?.behavior !== 'under_report' || plan.reactionUs / 1000 <= runnerUpMs + FLAGGED_UNDERSTATEMENT_MS)
+          continue;
+        expect(isFlagged(winner), () => describeWin(model, winner, runnerUpMs));
+      }
+    },
+  },
+  {
+    name: 'F3 explained_wins_are_not_flagged',
+    subject:
+      'wins without a fault were verified if the round trip proved them, and unflagged if a steady link explained them',
+    run(model, expect) {
+      const honestWins = getWins(model).filter(({ winner }) => winner.plan?.behavior === 'honest');
+      const faultFreeWins = honestWins.filter(({ winner }) => model.getFaults(winner.round).length === 0);
+      for (const { winner, runnerUpMs } of faultFreeWins) {
+        const { plan, round } = winner;
+        const describeViolation = () => describeWin(model, winner, runnerUpMs);
+        const excessMs = getMaxRoundTripMs(winner) - runnerUpMs;
+        if (excessMs <= VERIFIED_TOLERANCE_MS) expect(round.ruling.winner_verified, describeViolation);
+        if (plan?.profile !== 'steady_slow' || model.hasChangedSession(winner)) continue;
+        const unexplainedMs = getMaxRoundTripMs(winner) - plan.reactionUs / 1000 - plan.downlinkMs - plan.uplinkMs;
+        if (unexplainedMs <= VERIFIED_TOLERANCE_MS) expect(!isFlagged(winner), describeViolation);
+      }
+      const countFlagged = (/** @type {typeof honestWins} */ wins) =>
+        `${wins.filter(({ winner }) => isFlagged(winner)).length} of ${wins.length}`;
+      return `flagged honest winners: ${countFlagged(faultFreeWins)} without a fault, ${countFlagged(honestWins)} in all`;
+    },
+  },
+];
