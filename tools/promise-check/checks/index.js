@@ -1,6 +1,6 @@
 import { ANSWER_CHECKS } from './answers.js';
 import { CONNECTION_CHECKS } from './connections.js';
-import { ESTIMATE_CHECK } from './estimates.js';
+import { ESTIMATE_CHECKS } from './estimates.js';
 import { FAIRNESS_CHECKS } from './fairness.js';
 import { FEED_CHECKS } from './feeds.js';
 import { FLAG_CHECKS } from './flags.js';
@@ -13,7 +13,7 @@ const CHECKS = [
   ...RULING_CHECKS,
   ...ANSWER_CHECKS,
   ...FAIRNESS_CHECKS,
-  ESTIMATE_CHECK,
+  ...ESTIMATE_CHECKS,
   ...FLAG_CHECKS,
   ...MODERATION_CHECKS,
   ...HOST_CHECKS,

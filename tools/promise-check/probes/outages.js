@@ -36,7 +36,8 @@ async function expectLowerBoundAfter(cluster, serviceTimeMs, interruptPrimary) {
     hedged: await game.joinPlayer('hedged', secondIndex),
     repeated: await game.joinPlayer('repeated', secondIndex),
   };
-  assert.equal(await connected.requestReply(createAnswer(prompt, 5)), 'excessive_delay');
+  const reply = await connected.requestReply(createAnswer(await connected.readFrame('prompt'), 5));
+  assert.equal(reply, 'excessive_delay', JSON.stringify(await game.readOutcome('connected')));
   await expectRefusalOrFlag(game, clients, silent, serviceTimeMs);
 }
 

@@ -90,6 +90,10 @@ const DEFECTS = {
   'P7 pauses_leave_estimates': {
     'a pause counted as link delay': (events) => (findRequest(events, '/fast').body.evidence.predicted_delay_ms = 101),
   },
+  'P7 pauses_leave_usual_round_trips': {
+    'a pause subtracted from a sample': (events) =>
+      (findRequest(events, '/slow').body.evidence.usual_round_trip_us = 400_000),
+  },
   'F1 verified_wins_are_proven': {
     'a verified understatement': (events) => (findSoloRuling(events, 2).winner_verified = true),
     'a verified win at the time limit': (events) => (findSoloRuling(events, 1).close_reason = 'time_limit'),

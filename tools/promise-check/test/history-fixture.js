@@ -6,7 +6,7 @@ import { PRIVATE_REASON } from '../moderation.js';
 const QUESTION_PATH = '/v1/rooms/r/questions';
 /** `slow` reacts faster, and its answer arrives later. */
 const PLAYERS = [
-  { playerId: 'slow', connectionId: 1, profile: 'mobile', reactionUs: 200_000, uplinkMs: 600 },
+  { playerId: 'slow', connectionId: 1, profile: 'steady_slow', reactionUs: 200_000, uplinkMs: 600 },
   { playerId: 'fast', connectionId: 2, profile: 'fiber', reactionUs: 300_000, uplinkMs: 10 },
 ];
 
@@ -64,7 +64,7 @@ function createRound(question) {
       createFrame('received', answerMs + 5, { type: 'receipt', reaction_us }),
       createFrame('received', 900, { type: 'ruling', digest, winner, ranked_count, top, you }),
       createRequest(openAt + 920, `${QUESTION_PATH}/${question}/answers/${plan.playerId}`, 200, {
-        body: { ...you, evidence: { predicted_delay_ms: 70, close: { failover: false } } },
+        body: { ...you, evidence: { predicted_delay_ms: 70, usual_round_trip_us: 600_000 } },
       }),
     ];
   });
@@ -178,7 +178,7 @@ export function createHistory() {
       body: { room_id: 'r' },
     }),
     ...PLAYERS.flatMap(({ playerId, connectionId }) => [
-      { kind: 'connect', at: 20, connectionId, roomId: 'r', playerId, sessionId: 's', nodeId: 'n1' },
+      { kind: 'connect', at: -9000, connectionId, roomId: 'r', playerId, sessionId: 's', nodeId: 'n1' },
       { kind: 'received', at: 30, connectionId, frame: { type: 'welcome' } },
       { kind: 'received', at: 30, connectionId, frame: { type: 'ping', id: 1, next_ms: 6000 } },
       { kind: 'close', at: 8000, connectionId, code: 1006, byClient: false },
