@@ -118,17 +118,19 @@ class DeletionIT extends QuizFixture {
     }
 
     private void assertGone(String deletedRoomId) throws Exception {
-        for (int nodeIndex = 0; nodeIndex < manifest.nodes().size(); nodeIndex++) {
-            for (String suffix : List.of(
-                    "",
-                    "/players",
-                    "/questions",
-                    "/questions/1",
-                    "/questions/1/ruling",
-                    "/questions/9/ruling",
-                    "/questions/1/outcome",
-                    "/questions/1/answers",
-                    "/questions/1/answers/a")) {
+        // The ruling is first, because any other read makes a replica catch up.
+        for (String suffix : List.of(
+                "/questions/1/ruling",
+                "",
+                "/players",
+                "/questions",
+                "/questions/1",
+                "/questions/9/ruling",
+                "/questions/1/outcome",
+                "/questions/1/certificate",
+                "/questions/1/answers",
+                "/questions/1/answers/a")) {
+            for (int nodeIndex = 0; nodeIndex < manifest.nodes().size(); nodeIndex++) {
                 assertThat(host.sendWithRetry(nodeIndex, "GET", "/v1/rooms/" + deletedRoomId + suffix, null)
                                 .get()
                                 .status())

@@ -15,10 +15,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Answers the read requests from committed state. Only a {@link HostReply.RulingPage} never changes; the caller
- * returns any other reply only if it confirmed the commit index with a quorum before the call.
- */
+/** Answers the read requests from committed state. A reply is current only if the caller has first confirmed the commit index with a quorum. */
 public final class HostQueries {
     private final ShardState state;
     private final Archive archive;
@@ -90,7 +87,7 @@ public final class HostQueries {
     public QueryStep startQuery(HostRequest request, String primaryNodeId) {
         return switch (request) {
             case HostRequest.GetRoom read -> new QueryStep.Done(readRoom(read.roomId(), primaryNodeId));
-            case HostRequest.GetRuling read -> new QueryStep.Done(readRuling(read));
+            case HostRequest.GetRuling read -> readRuling(read);
             case HostRequest.GetAnswer read ->
                 new QueryStep.Done(readAnswer(read.roomId(), read.question(), read.playerId()));
             case HostRequest.GetFeed read -> readFeed(read);
@@ -143,12 +140,14 @@ public final class HostQueries {
                         room.isClosed());
     }
 
-    private HostReply readRuling(HostRequest.GetRuling request) {
+    private QueryStep readRuling(HostRequest.GetRuling request) {
         if (state.findOpenQuestion(request.roomId(), request.question()) != null) {
-            return new HostReply.Pending();
+            return new QueryStep.Done(new HostReply.Pending());
         }
-        HostReply page = findRulingPage(archive, request);
-        return page == null ? createNotFound(request.roomId()) : page;
+        return new QueryStep.ReadArchive(() -> {
+            HostReply page = findRulingPage(archive, request);
+            return new QueryStep.Done(page == null ? createNotFound(request.roomId()) : page);
+        });
     }
 
     private HostReply readAnswer(String roomId, int number, String playerId) {
@@ -181,7 +180,9 @@ public final class HostQueries {
         return request.after() == feedLength ? read.get() : new QueryStep.ReadArchive(read);
     }
 
+    /** For any thread. The header is read first, because a deletion removes it after it stores the tombstone. */
     private HostReply createNotFound(String roomId) {
+        boolean roomExists = archive.getRooms().findHeader(roomId) != null;
         if (archive.getRooms().isDeleted(roomId)) {
             return new HostReply.Failure(HostReply.Reason.ROOM_DELETED);
         }
@@ -189,6 +190,6 @@ public final class HostQueries {
             return new HostReply.Failure(HostReply.Reason.NOT_IN_BACKUP);
         }
         return new HostReply.Failure(
-                state.findRoom(roomId) == null ? HostReply.Reason.ROOM_NOT_FOUND : HostReply.Reason.QUESTION_NOT_FOUND);
+                roomExists ? HostReply.Reason.QUESTION_NOT_FOUND : HostReply.Reason.ROOM_NOT_FOUND);
     }
 }

@@ -17,8 +17,8 @@ public interface PrimaryControl {
     /** Ends the connections of a player or spectator, and proposes the release of the seat. */
     void removePlayer(String roomId, String playerId, boolean banned);
 
-    /** Ends all connections of a closed room, and proposes the release of its seats. */
-    void removeAllPlayers(String roomId);
+    /** Removes a bounded number of the players and spectators of a closed room, and returns whether any remain. */
+    boolean removeSomeMembers(String roomId);
 
     /** Sends the outcome of a ruled question that has judgements to the room's connections. */
     void announceOutcome(String roomId, int question);

@@ -184,16 +184,22 @@ public final class RoomCommands {
             } else if (deletes) {
                 deleteClosedRoom(roomId, () -> reply.accept(DONE));
             } else {
-                primary.removeAllPlayers(roomId);
-                primary.runAfterCommit(() -> reply.accept(DONE));
+                removeAllMembers(roomId, () -> reply.accept(DONE));
             }
         });
     }
 
     /** A closed room admits nobody, so no record of its players can follow the deletion. */
     private void deleteClosedRoom(String roomId, Runnable completion) {
-        primary.removeAllPlayers(roomId);
-        primary.commitRecord(new LogRecord.DeleteRoom(roomId, appendsToFeed), _ -> completion.run());
+        removeAllMembers(
+                roomId,
+                () -> primary.commitRecord(new LogRecord.DeleteRoom(roomId, appendsToFeed), _ -> completion.run()));
+    }
+
+    /** Takes one commit for each step, so that other rooms do not wait for a large one. */
+    private void removeAllMembers(String roomId, Runnable completion) {
+        primary.runAfterCommit(
+                primary.removeSomeMembers(roomId) ? () -> removeAllMembers(roomId, completion) : completion);
     }
 
     private void checkDueExpiries() {

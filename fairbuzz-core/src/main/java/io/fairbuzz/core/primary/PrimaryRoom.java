@@ -118,9 +118,12 @@ final class PrimaryRoom {
         roster.findMembers(playerId).forEach(member -> roster.removePlayer(member, reason));
     }
 
-    /** Like {@link #removePlayer}, for all players and spectators. */
-    void removeMembers(DisconnectReason reason) {
-        roster.listMembers().forEach(member -> roster.removePlayer(member, reason));
+    /** Like {@link #removePlayer}, for one step's worth of players and spectators. Returns whether any remain. */
+    boolean removeSomeMembers(DisconnectReason reason) {
+        roster.listMembers().stream()
+                .limit(environment.getStepPlayerCount())
+                .forEach(member -> roster.removePlayer(member, reason));
+        return !roster.isEmpty();
     }
 
     /** Returns the player of the new connection, or null after refusing it. */

@@ -32,8 +32,9 @@ record RoomControl(RoomTable rooms, CommitPipeline pipeline) implements PrimaryC
     }
 
     @Override
-    public void removeAllPlayers(String roomId) {
-        withActiveRoom(roomId, room -> room.removeMembers(DisconnectReason.ROOM_CLOSED));
+    public boolean removeSomeMembers(String roomId) {
+        PrimaryRoom room = rooms.findRoom(roomId);
+        return room != null && room.removeSomeMembers(DisconnectReason.ROOM_CLOSED);
     }
 
     @Override

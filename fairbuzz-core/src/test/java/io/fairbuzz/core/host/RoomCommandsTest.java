@@ -89,6 +89,20 @@ class RoomCommandsTest implements PrimaryControl {
     }
 
     @Test
+    void closingReleasesEverySeatAndMakesOutcomesFinal() {
+        openQuestion(5, _ -> true);
+        assertFailure(new HostRequest.CloseRoom(ROOM), HostReply.Reason.QUESTION_OPEN);
+        ruleQuestion();
+        StoredJudgement judgement = disqualifyPlayer("p0");
+        sendRequest(new HostRequest.CloseRoom(ROOM));
+        assertThat(state.getSeatCount()).isZero();
+        sendRequest(new HostRequest.CloseRoom(ROOM));
+        assertThat(disqualifyPlayer("p0")).isEqualTo(judgement);
+        assertFailure(new HostRequest.Judge(ROOM, 1, null, "reason"), HostReply.Reason.ROOM_CLOSED);
+        assertThat(readFeed(0, false).events()).hasSize(3);
+    }
+
+    @Test
     void pagesHoldEachAnswerAndPlayerOnce() {
         openQuestion(300, _ -> true);
         ruleQuestion();
@@ -193,7 +207,13 @@ class RoomCommandsTest implements PrimaryControl {
     public void removePlayer(String roomId, String playerId, boolean banned) {}
 
     @Override
-    public void removeAllPlayers(String roomId) {}
+    public boolean removeSomeMembers(String roomId) {
+        var seats = state.findRoom(roomId).getSeats();
+        seats.stream()
+                .limit(2)
+                .forEach(seat -> commitRecord(new LogRecord.UnseatPlayer(roomId, seat.playerId()), _ -> {}));
+        return seats.size() > 2;
+    }
 
     @Override
     public void announceOutcome(String roomId, int question) {}

@@ -84,17 +84,20 @@ final class RequestServer implements AutoCloseable {
                             _ -> hosted.longPolls.awaitRuling(
                                     request, hosted.getReplica().getState(), hosted.thread),
                             hosted.thread)
-                    .thenCompose(_ -> readCurrent(hosted, request));
+
+                    // The question was open during this request, so its room cannot have been deleted before the
+                    // request.
+                    .thenCompose(_ -> findStoredRuling(hosted, request))
+                    .thenCompose(stored -> stored.map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> readCurrent(hosted, request)));
         });
     }
 
-    /** A stored ruling is immutable. Every other reply needs a commit index that a quorum confirms after this call. */
+    /** Reads at a commit index that a quorum confirms after this call. Even a stored ruling needs that: its room may be deleted. */
     private CompletableFuture<HostReply> readCurrent(HostedReplica hosted, HostRequest request) {
-        return findStoredRuling(hosted, request)
-                .thenCompose(stored -> stored.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> hosted.getLog()
-                                .confirmRead()
-                                .thenComposeAsync(_ -> runSteps(hosted, startQuery(hosted, request)), hosted.thread)));
+        return hosted.getLog()
+                .confirmRead()
+                .thenComposeAsync(_ -> runSteps(hosted, startQuery(hosted, request)), hosted.thread);
     }
 
     private static QueryStep startQuery(HostedReplica hosted, HostRequest request) {
