@@ -1,6 +1,7 @@
 #!/usr/bin/env -S node --experimental-websocket --no-warnings
 // @ts-check
 // Writes a fixture for StoredFormatIT: data.tar.gz, backup.zip and responses.json.
+// It uses the API of this release; run the version of an earlier release's commit for that release.
 // Usage: tools/stored-fixture/create.mjs FAIRBUZZ_BIN OUTPUT_DIRECTORY [BASE_PORT]
 // One game ends up in a snapshot and a second one only in the log. Each has an open question when the node is killed.
 import assert from 'node:assert/strict';
@@ -43,7 +44,8 @@ async function callApi(method, route, body) {
 }
 
 async function createRoom() {
-  return `/v1/rooms/${JSON.parse(await callApi('POST', '/v1/rooms', {})).room_id}`;
+  const settings = { name: 'Fixture', idempotency_key: crypto.randomUUID(), retention_s: 86_400 };
+  return `/v1/rooms/${JSON.parse(await callApi('POST', '/v1/rooms', settings)).room_id}`;
 }
 
 /** @param {{token: string, endpoints: string[]}} grant */
@@ -79,7 +81,7 @@ async function joinRoom({ token, endpoints }) {
   };
 }
 
-/** Returns the routes of the closed questions' rulings and evidence. */
+/** Returns the routes of the closed questions' rulings, evidence and judgements. */
 async function playGame() {
   const room = await createRoom();
   const extraIds = Array.from({ length: EXTRA_PLAYER_COUNT }, (_, index) => `extra-${index}`);
@@ -112,7 +114,12 @@ async function playGame() {
     for (const player of extraPlayers.splice(0)) player.leaveRoom();
     await sleep(200);
   }
-  return routes;
+  const reason = { reason: 'fixture' };
+  await callApi('PUT', `${room}/questions/4/disqualifications/${encodeURIComponent(PLAYER_IDS[0])}`, reason);
+  await callApi('PUT', `${room}/questions/5/void`, reason);
+  await callApi('PUT', `${room}/questions/${OPEN_QUESTION}/disqualifications/tied`, reason);
+  await callApi('PUT', `${room}/bans/0-banned`, reason);
+  return [...routes, `${room}/questions/4`, `${room}/questions/5/outcome`, `${room}/players?limit=1`];
 }
 
 async function fillLogUntilSnapshot() {
@@ -132,6 +139,9 @@ const launcherExit = once(launcher, 'exit');
 try {
   await waitUntil(() => fs.existsSync(manifestFile));
   const routes = await playGame();
+  await callApi('DELETE', await createRoom());
+  // The first game's five rulings and two judgements, and the deleted room's two events.
+  routes.push('/v1/feeds/0/events?limit=9');
   await fillLogUntilSnapshot();
   routes.push(...(await playGame()));
   const responses = await Promise.all(routes.map(async (route) => [route, await callApi('GET', route)]));

@@ -9,6 +9,7 @@ import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RecordVersionTest implements ReplicaEnvironment {
@@ -29,6 +30,15 @@ class RecordVersionTest implements ReplicaEnvironment {
         pipeline.flush(0);
 
         assertThat(appendedRecords).containsExactly(record);
+    }
+
+    @Test
+    void recordTypeThatIsAddedAfterTheBaseVersionStatesItsOwn() {
+        assertThat(LogRecord.class.getPermittedSubclasses())
+                .filteredOn(type -> Stream.of(type.getDeclaredMethods())
+                        .noneMatch(method -> method.getName().equals("getProtocolVersion")))
+                .as("the record types of release 0.2.0")
+                .hasSize(21);
     }
 
     @Override
