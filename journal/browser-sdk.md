@@ -57,3 +57,18 @@ updates. The server encodes with ZXing, and the page draws the rows.
 | A script can close without giving up the seat | WHATWG WebSockets | `close()` accepts only 1000 and 3000 to 4999, so the SDK uses 4000 |
 | `crypto.randomUUID` is available | MDN | Only in secure contexts; the SDK uses `getRandomValues` |
 | `localStorage` is available | MDN | The getter can throw `SecurityError`; every access is guarded |
+
+## Presses
+
+Answering at `pointerdown` made a swipe or a right-click an answer, and the `click` fallback counted a touch that began
+before the prompt. The options for a touch were compared by reasoning, not with players:
+
+| Option | Consequence |
+|---|---|
+| Answer at the start | Right only where nothing can scroll, so used for `touch-action: none` |
+| Answer at the end, timed from the end | Adds each player's press duration to the ranking |
+| Answer at the end, timed from the start | A player can press, think, and then lift or slide off. The server refuses a hold of over 1 s |
+| The same, but at most 500 ms after the start | Chosen. It leaves 500 ms for a slow page. A finger that rests longer before it scrolls still answers |
+
+The server sees the wait as unexplained delay, so a tap can be flagged in a close race. Reporting the press duration would
+only give a modified client a way to explain its own delay.

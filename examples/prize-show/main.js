@@ -3,7 +3,7 @@ import { join } from 'node:path';
 import { HostClient } from '@fairbuzz/host-client';
 import { Ledger } from './ledger.js';
 import { payWinners } from './payouts.js';
-import { runRoom } from './rooms.js';
+import { runShow } from './rooms.js';
 /** @import { Show } from './rooms.js' */
 
 const [manifestPath, showPath, stateDirectory] = process.argv.slice(2);
@@ -32,5 +32,5 @@ const ledger = new Ledger(join(stateDirectory, 'ledger.jsonl'));
 const controller = new AbortController();
 await Promise.all([
   payWinners(host, show, { ledger, keySet: readJson(keysPath), signal: controller.signal }),
-  Promise.all(show.rooms.map((_, roomIndex) => runRoom(host, show, roomIndex, ledger))).then(() => controller.abort()),
+  runShow(host, show, ledger).then(() => controller.abort()),
 ]);

@@ -13,19 +13,31 @@ const POLL_INTERVAL_MS = 1000;
 /** @typedef {{id: string, prize_cents: number, rooms: {players: string[], questions: QuestionPlan[]}[]}} Show */
 
 /**
- * Takes one room from creation to deletion. Every call is idempotent, so a restarted backend simply repeats them.
+ * Plays all rooms, and deletes them once all are paid. Every call is idempotent, so a restarted backend repeats them.
+ * @param {HostClient} host
+ * @param {Show} show
+ * @param {Ledger} ledger
+ */
+export async function runShow(host, show, ledger) {
+  const results = await Promise.all(show.rooms.map((_, roomIndex) => playRoom(host, show, roomIndex)));
+  const roomIds = results.filter((roomId) => roomId !== undefined);
+  await waitUntil(() => roomIds.every((roomId) => ledger.paidRoomIds.has(roomId)));
+  await Promise.all(roomIds.map((roomId) => host.deleteRoom(roomId)));
+}
+
+/**
  * @param {HostClient} host
  * @param {Show} show
  * @param {number} roomIndex
- * @param {Ledger} ledger
+ * @returns {Promise<string | undefined>} The closed room's ID, or `undefined` if an earlier run deleted it.
  */
-export async function runRoom(host, show, roomIndex, ledger) {
+async function playRoom(host, show, roomIndex) {
   const { players, questions } = show.rooms[roomIndex];
   const room = await host
     .createRoom({ name: show.id, idempotency_key: `${show.id}:${roomIndex}` })
     .then(({ room_id }) => host.getRoom(room_id))
     .catch(ignoreDeletedRoom);
-  if (!room) return;
+  if (!room) return undefined;
   const roomId = room.room_id;
 
   if (!room.closed) {
@@ -39,8 +51,7 @@ export async function runRoom(host, show, roomIndex, ledger) {
     for (const [index, plan] of questions.entries()) await playQuestion(host, roomId, index + 1, plan);
     await host.closeRoom(roomId);
   }
-  await waitUntil(() => ledger.paidRoomIds.has(roomId));
-  await host.deleteRoom(roomId);
+  return roomId;
 }
 
 /**

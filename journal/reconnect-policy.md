@@ -1,0 +1,54 @@
+# One reconnect policy for both player clients
+
+The policy itself is in [scenarios/reconnect](../scenarios/reconnect/README.md). Trials are on one shared 32-core machine
+with 3 nodes; a "900 ms link" charges 3 round trips for a handshake and one for the join.
+
+## Problems
+
+The browser SDK and the Java client had separate policies, and the load tests exercised only Java's. The SDK's lost wins:
+
+| Fault | Cause |
+|---|---|
+| A paused node behind one proxy address: wrong winner 4 of 4 | The hedge went to the same node, and the browser queued later handshakes behind it for 7 s |
+| Firefox rejoined up to 20 s after an outage | It delays a handshake by 200 to 400 ms times 1.5 for each earlier failure, up to 60 s (`FailDelay` in its WebSocket channel). Chromium's throttler adds up to 5 s |
+| All nodes paused for 8.5 s: wrong winners in the next question | Probably that connections were closed after 6 s of silence, although they would have resumed. Not isolated |
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| What to probe | `/readyz`; the endpoint's own URL | Its own URL, since a proxy may forward nothing else |
+| When to probe | Before every dial (2.7 s more on a 900 ms link); after one failure; after three | Three; see below |
+| A page's CSP blocks probes | Detect it; dial without a probe at doubling intervals | The latter. A blocked probe looks like a refused connection, and doubling outgrows Firefox's 1.5 |
+| Which node is behind a load balancer | Guess; ask | `welcome.endpoint` names it. Without the field, the proxy trial still passes through the probes, in 3.0 s against 1.9 s with it and the newer nginx file |
+| When to close a silent connection | After a timeout; when its slot is needed or another is proved | The latter |
+
+## A wrong guess: one handshake at a time
+
+The first version held at most one handshake, and probed after one failure. That suits a browser behind one address, but on
+a 900 ms link a hung first dial cost the join timeout (4 to 8 s), a probe (2.7 s) and a join (3.6 s), beyond the reconnect
+allowance. The simulation found it. Racing another endpoint after 1 s, probing only from the third failure, and doubling
+the timeout less often cut the seeds with a refused eligible answer from 12 to 3 of 6,000. The three changes were measured
+only together. The cost: a handshake that takes over 1 s, on a slow link or an overloaded node, starts up to two more.
+
+## Results
+
+| Trial | Result |
+|---|---|
+| Paused node behind nginx, Chromium | The faster player wins; rejoined 1.9 s after the pause |
+| 40 s outage, Firefox | Rejoined 0.8, 0.9 and 1.1 s after the recovery |
+| All nodes paused for 8.5 s and 20 s, 15 and 900 ms links | 240 of 240 questions won by the faster player, in each of 3 runs |
+| Reload on a 900 ms link, page loads of 0 to 5.5 s | 5 of 5 answered. Before the server's clock changed, 1 of 5, with the same client |
+
+## Standby connection
+
+Median time from opening to ruling, in 30 rooms a mode, with a 900 ms player whose node fails 400 ms after the opening. The
+three runs are on successive commits. Every winner was right.
+
+| Fault | `off`, ms | `slow_links`, ms |
+|---|---|---|
+| SIGKILL | 5,050, 5,023, 5,105 | 1,296, 1,335, 1,403 |
+| SIGSTOP | 6,467, 6,433, 6,490 | 2,427, 2,255, 2,357 |
+
+A standby receives every prompt and ruling and sends every answer, so it doubles a player's cost in a burst. These trials
+did not measure that.
