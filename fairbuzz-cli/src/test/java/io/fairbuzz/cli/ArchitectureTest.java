@@ -88,8 +88,8 @@ class ArchitectureTest {
         "timing, codec model",
         "presence, model timing",
         "round, log model timing",
-        "gateway, codec model link timing",
-        "primary, archive codec host log model presence round link timing"
+        "gateway, codec model stream timing",
+        "primary, archive codec host log model presence round stream timing"
     })
     void corePackageUsesOnlyItsListedDependencies(String name, String dependencies) {
         String[] allowed = Stream.of((name + " " + dependencies).split(" "))

@@ -22,10 +22,10 @@ import io.fairbuzz.server.metrics.NodeMetrics;
 import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
 import io.fairbuzz.server.replication.ReplicationService;
-import io.fairbuzz.server.shard.LinkRouter;
 import io.fairbuzz.server.shard.RoomEraser;
 import io.fairbuzz.server.shard.RoutingShardClient;
 import io.fairbuzz.server.shard.ShardHost;
+import io.fairbuzz.server.shard.StreamRouter;
 import io.fairbuzz.server.storage.RocksStore;
 import io.fairbuzz.server.transport.CertificateAuthority;
 import io.fairbuzz.server.transport.NettyNodeTransport;
@@ -145,7 +145,7 @@ public final class Node implements AutoCloseable {
         ReplicationService replication =
                 addComponent(new RaftReplicationService(transport, replicationOptions, meters));
 
-        LinkRouter router = new LinkRouter(transport, cluster);
+        StreamRouter router = new StreamRouter(transport, cluster);
         CompletableFuture<ClientPort> openClientPort = new CompletableFuture<>();
         ShardHost shards = addComponent(new ShardHost(
                 config.dataDirectory().resolve("shards"),

@@ -5,13 +5,13 @@ import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.host.HostQueries;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import java.util.List;
 import java.util.function.Consumer;
 

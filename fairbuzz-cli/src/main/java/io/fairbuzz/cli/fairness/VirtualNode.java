@@ -7,11 +7,11 @@ import io.fairbuzz.core.gateway.ShardNetwork;
 import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.core.timing.SilenceMonitor;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.timing.GatewayClock;
 import io.fairbuzz.core.timing.Timeouts;
 import org.jspecify.annotations.Nullable;

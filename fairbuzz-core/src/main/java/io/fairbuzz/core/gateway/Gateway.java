@@ -1,10 +1,10 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.link.GatewayStatus;
-import io.fairbuzz.core.link.ReplicaPacket;
-import io.fairbuzz.core.link.SessionIdentity;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.RoomIds;
+import io.fairbuzz.core.stream.GatewayStatus;
+import io.fairbuzz.core.stream.ReplicaPacket;
+import io.fairbuzz.core.stream.SessionIdentity;
 import io.fairbuzz.core.timing.GatewayClock;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.SilenceMonitor;

@@ -2,9 +2,6 @@ package io.fairbuzz.core.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fairbuzz.core.link.GatewayMessage;
-import io.fairbuzz.core.link.PrimaryMessage;
-import io.fairbuzz.core.link.SessionIdentity;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Durations;
@@ -15,6 +12,9 @@ import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.stream.PrimaryMessage;
+import io.fairbuzz.core.stream.SessionIdentity;
 import io.fairbuzz.core.timing.AnswerTiming;
 import io.fairbuzz.core.timing.ConnectionClock;
 import io.fairbuzz.core.timing.GatewayClock;

@@ -1,6 +1,6 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.link.GatewayPacket;
+import io.fairbuzz.core.stream.GatewayPacket;
 import java.util.List;
 
 /** One gateway's access to the replicas. */

@@ -2,7 +2,7 @@ package io.fairbuzz.core.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.stream.PrimaryMessage;
 import io.fairbuzz.core.timing.ServiceClock;
 import java.util.ArrayDeque;
 import java.util.Collection;

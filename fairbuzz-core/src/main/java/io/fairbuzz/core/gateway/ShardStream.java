@@ -1,7 +1,7 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.List;

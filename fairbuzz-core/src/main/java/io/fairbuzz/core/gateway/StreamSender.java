@@ -1,8 +1,8 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.link.GatewayMessage;
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.GatewayStatus;
+import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.GatewayStatus;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayDeque;

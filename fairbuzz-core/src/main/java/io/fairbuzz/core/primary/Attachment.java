@@ -1,10 +1,10 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.link.GatewayMessage;
-import io.fairbuzz.core.link.PrimaryMessage;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.presence.ConnectionState;
+import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.stream.PrimaryMessage;
 import org.jspecify.annotations.Nullable;
 
 /** The primary's view of one connection. */

@@ -2,8 +2,6 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.RulingHeader;
-import io.fairbuzz.core.link.GatewayMessage;
-import io.fairbuzz.core.link.PrimaryMessage;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.log.Room;
@@ -16,6 +14,8 @@ import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.stream.PrimaryMessage;
 import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.ReactionBounds;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.link.PrimaryMessage;
+import io.fairbuzz.core.stream.PrimaryMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.GatewayStatus;
-import io.fairbuzz.core.link.PrimaryMessage;
-import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.GatewayStatus;
+import io.fairbuzz.core.stream.PrimaryMessage;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayList;

@@ -2,8 +2,6 @@ package io.fairbuzz.core.primary;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fairbuzz.core.link.GatewayMessage;
-import io.fairbuzz.core.link.PrimaryMessage;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.log.Seat;
@@ -11,6 +9,8 @@ import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.round.Round;
+import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.stream.PrimaryMessage;
 import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.TimerQueue;

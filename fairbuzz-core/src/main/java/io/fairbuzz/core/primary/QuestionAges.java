@@ -1,7 +1,7 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.link.GatewayPacket;
 import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.timing.QuestionAge;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

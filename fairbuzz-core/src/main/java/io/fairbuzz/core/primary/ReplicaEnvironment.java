@@ -1,10 +1,10 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import org.jspecify.annotations.Nullable;
 
 /** The inputs and outputs of a {@link ShardReplica}. No method blocks or calls back. */

@@ -1,12 +1,12 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.link.SessionIdentity;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.presence.Presence;
+import io.fairbuzz.core.stream.SessionIdentity;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.core.timing.TimerQueue;

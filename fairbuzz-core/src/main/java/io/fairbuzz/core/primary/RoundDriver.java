@@ -1,7 +1,5 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.link.GatewayMessage;
-import io.fairbuzz.core.link.PrimaryMessage;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
@@ -11,6 +9,8 @@ import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.round.Round;
+import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.stream.PrimaryMessage;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.core.timing.TimerQueue;

@@ -1,6 +1,6 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.link.GatewayStatus;
+import io.fairbuzz.core.stream.GatewayStatus;
 import io.fairbuzz.core.timing.EndpointFailures;
 import io.fairbuzz.core.timing.PathClock;
 import io.fairbuzz.core.timing.SilenceMonitor;

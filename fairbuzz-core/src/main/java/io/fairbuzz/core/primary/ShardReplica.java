@@ -2,11 +2,11 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

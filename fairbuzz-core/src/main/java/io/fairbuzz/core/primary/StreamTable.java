@@ -2,14 +2,14 @@ package io.fairbuzz.core.primary;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fairbuzz.core.link.GatewayMessage;
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.GatewayStatus;
-import io.fairbuzz.core.link.SessionIdentity;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.GatewayStatus;
+import io.fairbuzz.core.stream.SessionIdentity;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayDeque;

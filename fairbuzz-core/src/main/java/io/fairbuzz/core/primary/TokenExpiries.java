@@ -1,10 +1,10 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.link.GatewayMessage;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.round.Round;
+import io.fairbuzz.core.stream.GatewayMessage;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -3,10 +3,10 @@ package io.fairbuzz.core.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

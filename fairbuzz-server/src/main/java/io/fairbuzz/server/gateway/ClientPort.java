@@ -2,7 +2,7 @@ package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.server.auth.ClientSecurity;
-import io.fairbuzz.server.shard.LinkRouter;
+import io.fairbuzz.server.shard.StreamRouter;
 import io.micrometer.core.instrument.FunctionTimer;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -26,7 +26,7 @@ public final class ClientPort implements AutoCloseable {
 
     /** Starts one gateway for each event loop and binds the port. */
     public static ClientPort start(
-            ClientPortOptions options, LinkRouter router, ClientSecurity security, EndpointProvider endpoints)
+            ClientPortOptions options, StreamRouter router, ClientSecurity security, EndpointProvider endpoints)
             throws IOException {
         List<GatewayDriver> drivers = new CopyOnWriteArrayList<>();
         SilenceMonitor silenceMonitor = new SilenceMonitor();

@@ -2,15 +2,15 @@ package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.core.gateway.Gateway;
 import io.fairbuzz.core.gateway.StampSigner;
-import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.PlayerToken;
 import io.fairbuzz.server.shard.BurstThrottle;
-import io.fairbuzz.server.shard.LinkRouter;
+import io.fairbuzz.server.shard.StreamRouter;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -58,7 +58,7 @@ final class GatewayDriver implements PlayerService {
 
     GatewayDriver(
             GatewayEventLoop loop,
-            LinkRouter router,
+            StreamRouter router,
             ClientSecurity security,
             EndpointProvider endpoints,
             SilenceMonitor silenceMonitor) {

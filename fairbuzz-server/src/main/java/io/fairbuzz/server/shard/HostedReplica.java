@@ -1,13 +1,13 @@
 package io.fairbuzz.server.shard;
 
 import io.fairbuzz.core.archive.Archive;
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.ReplicaPacket;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicatedStateMachine;
 import io.fairbuzz.server.replication.ReplicationService;
@@ -32,7 +32,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
     /** What all replicas of a node share. */
     record Services(
             ReplicationService replication,
-            LinkRouter router,
+            StreamRouter router,
             ShardMetrics metrics,
             BooleanSupplier acceptingPlayers,
             IntSupplier protocolVersion,

@@ -44,7 +44,7 @@ public final class ShardHost implements AutoCloseable {
     public ShardHost(
             Path directory,
             ReplicationService replication,
-            LinkRouter router,
+            StreamRouter router,
             ClusterView cluster,
             BooleanSupplier acceptingPlayers,
             MeterRegistry registry) {

@@ -13,9 +13,9 @@ import io.fairbuzz.server.gateway.EndpointProvider;
 import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
 import io.fairbuzz.server.replication.ReplicationService;
-import io.fairbuzz.server.shard.LinkRouter;
 import io.fairbuzz.server.shard.RoutingShardClient;
 import io.fairbuzz.server.shard.ShardHost;
+import io.fairbuzz.server.shard.StreamRouter;
 import io.fairbuzz.server.transport.CertificateAuthority;
 import io.fairbuzz.server.transport.NettyNodeTransport;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -99,7 +99,7 @@ final class ScratchCluster implements AutoCloseable {
         components.addLast(transport);
         ReplicationService replication =
                 addComponent(new RaftReplicationService(transport, ReplicationOptions.createDefault(), meters));
-        LinkRouter router = new LinkRouter(transport, map);
+        StreamRouter router = new StreamRouter(transport, map);
         ShardHost shards = addComponent(new ShardHost(directory, replication, router, map, () -> true, meters));
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, map, shards));
         HostApi hostApi =

@@ -5,8 +5,8 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.gateway.ShardNetwork;
-import io.fairbuzz.core.link.GatewayPacket;
-import io.fairbuzz.core.link.ReplicaPacket;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries stream packets between this node's gateways and replicas and those of other nodes. Local packets are not encoded. */
-public final class LinkRouter {
-    private static final Logger LOG = LoggerFactory.getLogger(LinkRouter.class);
+public final class StreamRouter {
+    private static final Logger LOG = LoggerFactory.getLogger(StreamRouter.class);
     private static final int WIRE_VERSION = 2;
 
     /** Receives a gateway's packets on a transport or shard thread. It must not block, and may drop a packet if its queue is full. */
@@ -42,7 +42,7 @@ public final class LinkRouter {
     private final Map<Integer, ReplicaInbox> replicas = new ConcurrentHashMap<>();
     private final BurstThrottle burstThrottle = new BurstThrottle();
 
-    public LinkRouter(NodeTransport transport, ClusterView cluster) {
+    public StreamRouter(NodeTransport transport, ClusterView cluster) {
         this.transport = transport;
         this.localNodeId = transport.getLocalNodeId();
         this.cluster = cluster;

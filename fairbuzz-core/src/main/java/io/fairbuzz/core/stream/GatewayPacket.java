@@ -1,4 +1,4 @@
-package io.fairbuzz.core.link;
+package io.fairbuzz.core.stream;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
