@@ -29,7 +29,7 @@ class DeletionIT extends QuizFixture {
 
     @Override
     Map<String, String> getNodeSettings() {
-        return Map.of("storage.erasure_interval_s", "1");
+        return Map.of("storage.erasure_interval_s", "1", "storage.retention_s", "86400");
     }
 
     @Test
@@ -85,6 +85,7 @@ class DeletionIT extends QuizFixture {
 
     @Test
     void retentionDeletesAnIdleRoom() throws Exception {
+        assertThat(host.getRoom(roomId).get().retentionS()).isEqualTo(86_400);
         roomId = host.createRoom(RoomRequest.of(RoomSettings.DEFAULT).withRetentionS(10))
                 .get();
         String marker = playQuestion();

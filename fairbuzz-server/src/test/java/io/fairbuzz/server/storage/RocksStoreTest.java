@@ -1,10 +1,12 @@
 package io.fairbuzz.server.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.archive.KeyRange;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,6 +55,38 @@ class RocksStoreTest {
                     .toList();
             assertThatThrownBy(() -> restarted.loadCheckpoint(incomplete)).isInstanceOf(IOException.class);
         }
+    }
+
+    @Test
+    void anErasedKeyLeavesTheTableFilesAndTheManifest() throws IOException {
+        String erasedKey = "zq7Xw2Lk9Vb4";
+        Path storeDirectory = directory.resolve("store");
+        try (var store = new RocksStore(storeDirectory)) {
+            store.put(toBytes(1), toBytes(10));
+            store.put(erasedKey.getBytes(UTF_8), toBytes(20));
+            store.saveCheckpoint(Files.createDirectory(directory.resolve("before")));
+            assertThat(findFiles(storeDirectory, erasedKey))
+                    .as("the table file and the manifest")
+                    .hasSize(2);
+
+            KeyRange range = KeyRange.ofPrefix((byte) 'z');
+            store.deleteRange(range);
+            assertThat(store.compactRanges(List.of(range))).isTrue();
+            store.put(toBytes(2), toBytes(12));
+            store.saveCheckpoint(Files.createDirectory(directory.resolve("after")));
+            assertThat(findFiles(storeDirectory, erasedKey)).isEmpty();
+            assertThat(scanValues(store)).containsExactly(10, 12);
+        }
+    }
+
+    static List<Path> findFiles(Path searchedDirectory, String text) throws IOException {
+        var matches = new ArrayList<Path>();
+        for (Path file : Directories.listFiles(searchedDirectory)) {
+            if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+                matches.add(file);
+            }
+        }
+        return matches;
     }
 
     static List<Integer> scanValues(RocksStore store) {
