@@ -2,6 +2,7 @@ import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { mkdirSync, readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
+import { readClock } from './time.js';
 
 const SITE_CONFIG_PATH = join(import.meta.dirname, '../../deploy/nginx.conf');
 
@@ -34,9 +35,11 @@ export class ReverseProxy {
   /** @type {import('node:child_process').ChildProcess | undefined} */
   #process;
   #directory;
+  #recorder;
 
   /** The nodes announce the proxy's URLs from their next start. @param {import('./cluster.js').Cluster} cluster */
-  constructor({ manifest: { nodes }, options }) {
+  constructor({ manifest: { nodes }, options, recorder }) {
+    this.#recorder = recorder;
     const port = options.basePort + 4 * nodes.length;
     this.#directory = join(options.outputDirectory, 'proxy');
     mkdirSync(this.#directory);
@@ -53,6 +56,10 @@ export class ReverseProxy {
 
   async startProcess() {
     this.#process = spawn('nginx', ['-p', this.#directory, '-c', 'nginx.conf', '-e', 'error.log'], { stdio: 'ignore' });
+    this.#process.on('exit', (code, signal) => {
+      const detail = `nginx exited unexpectedly with ${code ?? signal}; see proxy/error.log`;
+      if (signal !== 'SIGKILL') this.#recorder.recordEvent({ kind: 'failure', at: readClock(), detail });
+    });
     await once(this.#process, 'spawn');
   }
 

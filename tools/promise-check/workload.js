@@ -1,7 +1,10 @@
 import { getQuestionPath } from './host.js';
 import { playShortLivedRoom, readDeletedRoom } from './moderation.js';
+import { SdkPlayer } from './players/sdk-player.js';
 import { Room } from './room.js';
 import { readClock, sleep, waitUntil } from './time.js';
+
+const JOIN_TIMEOUT_MS = 60_000;
 
 /** Rooms that play questions back to back, feed consumers, and readers that ask arbitrary nodes. */
 export class Workload {
@@ -46,6 +49,7 @@ export class Workload {
     });
     const readerRandom = this.random.deriveStream('reader');
     this.#startLoop(() => this.#readRandomResource(readerRandom));
+    await this.#waitUntilConnected();
   }
 
   /** Seats more players at once in a running room. */
@@ -62,6 +66,7 @@ export class Workload {
     await sleep(4000);
     const hasAllReplies = () => !players.some((player) => player.hasPendingAnswer());
     await waitUntil(hasAllReplies, 'a reply to every answer', 15_000).catch((error) => this.#recordFailure(error));
+    await this.#waitUntilConnected().catch((error) => this.#recordFailure(error));
     players.forEach((player) => player.stop());
   }
 
@@ -89,6 +94,18 @@ export class Workload {
     for (const route of await this.#listFeedRoutes()) {
       const readPage = this.#createFeedReader(route, 'limit=100');
       while (await readPage());
+    }
+  }
+
+  /** A player without a seat is owed nothing, so the other checks would pass if nobody could join. */
+  async #waitUntilConnected() {
+    for (const player of this.rooms.flatMap((room) => room.players).filter((item) => item instanceof SdkPlayer)) {
+      const { roomId, grant } = player.device;
+      await waitUntil(
+        () => player.state === 'connected',
+        `a welcome of ${grant.player_id} in ${roomId}`,
+        JOIN_TIMEOUT_MS,
+      );
     }
   }
 

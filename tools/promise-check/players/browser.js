@@ -9,6 +9,7 @@ import { DelayedSocket, HANDSHAKE_ROUND_TRIP_COUNT } from './delayed-socket.js';
 const tabContext = new AsyncLocalStorage();
 const getCurrentTab = () => /** @type {Tab} */ (tabContext.getStore());
 const fetchWithoutDelay = fetch;
+const setNodeTimeout = setTimeout;
 /** @type {Map<string, Promise<number>>} */
 const pendingStatuses = new Map();
 const SHARED_REQUEST_DURATION_MS = 100;
@@ -44,6 +45,8 @@ function requestStatus(network, url) {
 export class Tab {
   /** The timestamp of the next animation frame. */
   frameAtMs = 0;
+  /** @type {{atMs: number, dispatch: () => void} | undefined} */
+  pendingInput;
   /** @type {Map<string, string>} */
   #storedItems = new Map();
   storage = {
@@ -61,6 +64,13 @@ export class Tab {
   /** @template T @param {() => T} script */
   runScript(script) {
     return tabContext.run(this, script);
+  }
+
+  dispatchDueInput() {
+    const input = this.pendingInput;
+    if (!input || input.atMs > performance.now()) return;
+    this.pendingInput = undefined;
+    input.dispatch();
   }
 
   /** Sends a GET over the device's link. @param {URL} url @param {AbortSignal | undefined} signal */
@@ -99,6 +109,17 @@ class TabSocket extends DelayedSocket {
 Object.defineProperty(globalThis, 'localStorage', { get: () => getCurrentTab().storage });
 Object.assign(globalThis, {
   WebSocket: TabSocket,
+  // A browser dispatches input ahead of later timers. After a stall, Node.js runs overdue timers in any order.
+  setTimeout(
+    /** @type {(...args: unknown[]) => void} */ callback,
+    /** @type {number} */ delayMs,
+    /** @type {unknown[]} */ ...args
+  ) {
+    return setNodeTimeout(() => {
+      tabContext.getStore()?.dispatchDueInput();
+      callback(...args);
+    }, delayMs);
+  },
   document: { hidden: false },
   requestAnimationFrame: (/** @type {FrameRequestCallback} */ callback) =>
     queueMicrotask(() => callback(getCurrentTab().frameAtMs)),

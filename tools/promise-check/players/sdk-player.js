@@ -1,6 +1,9 @@
 import { joinRoom } from '../../../web/sdk/index.js';
 import { Tab } from './browser.js';
 
+/** Node.js rounds both the start and the delay of a timer down to milliseconds. */
+const MAX_TIMER_LEAD_MS = 3;
+
 /** An honest player on the unmodified browser SDK. Its plans have the behavior `honest` or `reload`. */
 export class SdkPlayer {
   #tab;
@@ -8,8 +11,6 @@ export class SdkPlayer {
   /** @type {Set<number>} */
   #unconfirmedQuestions = new Set();
   #reloadedQuestion = 0;
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #inputTimer;
 
   /**
    * @param {import('./device.js').Device} device
@@ -19,7 +20,7 @@ export class SdkPlayer {
     this.device = device;
     this.#tab = new Tab(device);
     this.#player = this.#tab.runScript(() => joinRoom({ ...device.grant, standby }));
-    this.#player.on('prompt', ({ question }) => this.#scheduleInput(question));
+    this.#player.on('prompt', ({ question }) => this.#handlePrompt(question));
     this.#player.on('answer', ({ question }) => this.#unconfirmedQuestions.add(question));
     this.#player.on('receipt', ({ question }) => this.#unconfirmedQuestions.delete(question));
     this.#player.on('refusal', ({ question }) => this.#unconfirmedQuestions.delete(question));
@@ -40,24 +41,28 @@ export class SdkPlayer {
   }
 
   stop() {
-    clearTimeout(this.#inputTimer);
+    this.#tab.pendingInput = undefined;
     this.#tab.runScript(() => this.#player.close());
   }
 
   /** @param {number} question */
-  #scheduleInput(question) {
-    clearTimeout(this.#inputTimer);
+  #handlePrompt(question) {
     this.#tab.frameAtMs = performance.now();
     const plan = this.device.plans.get(question);
     if (!plan) {
-      this.#inputTimer = setTimeout(() => this.#player.pass());
+      this.#scheduleInput(0, () => this.#player.pass());
     } else if (plan.behavior === 'reload' && this.#reloadedQuestion < question) {
       this.#reloadedQuestion = question;
-      this.#inputTimer = setTimeout(() => this.reloadPage());
+      this.#scheduleInput(0, () => this.reloadPage());
     } else {
-      const reactionMs = plan.reactionUs / 1000;
-      const inputEvent = { timeStamp: this.#tab.frameAtMs + reactionMs };
-      this.#inputTimer = setTimeout(() => this.#player.answer(inputEvent, plan.choice), Math.ceil(reactionMs));
+      this.#scheduleInput(plan.reactionUs / 1000, (timeStamp) => this.#player.answer({ timeStamp }, plan.choice));
     }
+  }
+
+  /** @param {number} delayMs From the display. @param {(timeStamp: number) => void} handleInput */
+  #scheduleInput(delayMs, handleInput) {
+    const atMs = this.#tab.frameAtMs + delayMs;
+    this.#tab.pendingInput = { atMs, dispatch: () => handleInput(atMs) };
+    setTimeout(() => this.#tab.dispatchDueInput(), delayMs + MAX_TIMER_LEAD_MS);
   }
 }

@@ -38,9 +38,9 @@ export class ManualClient {
   /** @type {Set<Json>} */
   #consumedFrames = new Set();
 
-  /** @param {string} url */
-  constructor(url) {
-    this.socket = new WebSocket(url);
+  /** @param {string} url @param {boolean} answersControlPings */
+  constructor(url, answersControlPings) {
+    this.socket = new WebSocket(url, { autoPong: answersControlPings });
     openClients.add(this);
     this.socket.on('error', () => this.socket.terminate());
     this.socket.on('close', (code) => (this.closeCode = code));
@@ -93,15 +93,19 @@ export class Game {
   question = 0;
 
   /** @param {Host} host @param {string} roomId */
-  constructor(host, roomId) {
+  constructor(host, roomId, answersControlPings = false) {
+    this.answersControlPings = answersControlPings;
     this.host = host;
     this.roomId = roomId;
     this.roomPath = `/v1/rooms/${roomId}`;
   }
 
-  /** @param {Host} host @param {object} settings */
-  static async create(host, settings = LONG_ALLOWANCE) {
-    return new Game(host, await host.createRoom(settings));
+  /**
+   * Without `settings`, delay refuses nothing: the allowance is long, and no control pong disproves a fixed report.
+   * @param {Host} host @param {object} [settings]
+   */
+  static async create(host, settings) {
+    return new Game(host, await host.createRoom(settings ?? LONG_ALLOWANCE), settings !== undefined);
   }
 
   getQuestionPath(question = this.question) {
@@ -110,7 +114,10 @@ export class Game {
 
   async connectClient(nodeIndex = 0) {
     const { nodes } = this.host.manifest;
-    const client = new ManualClient(`${nodes[nodeIndex % nodes.length].http_url.replace('http', 'ws')}/v1/play`);
+    const client = new ManualClient(
+      `${nodes[nodeIndex % nodes.length].http_url.replace('http', 'ws')}/v1/play`,
+      this.answersControlPings,
+    );
     await once(client.socket, 'open');
     return client;
   }

@@ -104,7 +104,7 @@ export const SESSION_PROBES = {
   },
 
   async 'a win by understating 200 ms is flagged on the first answer, and after each leave and rejoin'(host) {
-    const game = await Game.create(host);
+    const game = await Game.create(host, {});
     while (game.question < 4) {
       const client = await game.joinPlayer('a', game.question, `session-${game.question}`);
       const prompt = await openContestedQuestion(game);
