@@ -4,7 +4,9 @@ import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.loadtest.history.RoundRecord;
+import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.Arrays;
 import java.util.Objects;
@@ -16,7 +18,8 @@ final class AnswerRecorder {
     static final String FORGED_STAMP = "A".repeat(28);
 
     private static final long ESTIMATE_TOLERANCE_MICROS = 30_000;
-    private static final long MAX_FIBER_PREDICTION_MILLIS = 100;
+    private static final long SAMPLING_MICROS = 8_000_000;
+    private static final long MAX_STEADY_JITTER_MICROS = 10_000;
 
     final Intent intent;
     final RoundRecord record;
@@ -32,6 +35,7 @@ final class AnswerRecorder {
     private boolean promptedOnOneConnection;
     private boolean awaitingReply;
     private PlayerOutcome hostOutcome;
+    private AnswerEvidence evidence;
 
     AnswerRecorder(QuestionRecorder question, PlayerRecorder player, Intent intent) {
         this.question = question;
@@ -116,7 +120,10 @@ final class AnswerRecorder {
     void recordState(HostReply.AnswerState state) {
         for (JudgedAnswer judged : Arrays.asList(state.judged(), state.lateAnswer())) {
             if (judged != null) {
-                checkEstimates(judged.evidence());
+                evidence = judged.evidence();
+                if (judged.refusal() != RefusalReason.LATE) {
+                    checkEstimates();
+                }
                 recordVerdict(
                         judged.answer().reactionMicros(),
                         RulingFrames.formatName(judged.refusal()),
@@ -147,6 +154,7 @@ final class AnswerRecorder {
                 && question.listFaults().isEmpty()
                 && player.hadOneConnection(sentAt - Fault.RECOVERY_MICROS, record.replyReadAt)) {
             record.exactRoundTripUs = arrivedAt - record.promptReadAt;
+            checkUndisturbedAnswer();
         }
         if (record.status != null && hostOutcome != null) {
             ServerMessage.Outcome outcome = RulingFrames.convertOutcome(hostOutcome);
@@ -173,13 +181,48 @@ final class AnswerRecorder {
     }
 
     /** A pause of the server must not pass for link delay. */
-    private void checkEstimates(AnswerEvidence evidence) {
+    private void checkEstimates() {
+        long usualMicros = evidence.probes().usualRoundTripMicros();
         long maxRoundTripMicros =
                 2 * player.link.maxTransitMicros + (player.cheat == Cheat.NONE ? 0 : Cheat.HOLD_MICROS);
-        Check.P7_PAUSE_RAISES_NO_ESTIMATE.require(
-                evidence.probes().usualRoundTripMicros() <= maxRoundTripMicros + ESTIMATE_TOLERANCE_MICROS
-                        && (maxRoundTripMicros > PlayerLink.Kind.FIBER.maxRoundTripMicros
-                                || evidence.predictedDelayMillis() <= MAX_FIBER_PREDICTION_MILLIS),
+        Check.P7_PAUSE_CHANGES_NO_ESTIMATE.require(
+                (!hadEstablishedConnection()
+                                || usualMicros >= player.link.kind.minRoundTripMicros - ESTIMATE_TOLERANCE_MICROS)
+                        && usualMicros <= maxRoundTripMicros + ESTIMATE_TOLERANCE_MICROS
+                        && (maxRoundTripMicros - player.link.kind.minRoundTripMicros > MAX_STEADY_JITTER_MICROS
+                                || evidence.predictedDelayMillis() * 1000L
+                                        <= 2 * (maxRoundTripMicros + ESTIMATE_TOLERANCE_MICROS)),
                 () -> this + " maxRoundTripMicros=" + maxRoundTripMicros + " has " + evidence);
+    }
+
+    private void checkUndisturbedAnswer() {
+        // Silence that other players cause can count as a disturbance, which the evidence then reports.
+        Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
+                !record.hasReceipt()
+                        || evidence.failover()
+                        || record.exactRoundTripUs - record.acceptedUs
+                                <= player.room.history.maxLinkDelayUs + ESTIMATE_TOLERANCE_MICROS,
+                () -> this + " was accepted with " + evidence);
+        if (player.link.kind == PlayerLink.Kind.STEADY_SLOW
+                && hadEstablishedConnection()
+                && record.honesty == Honesty.HONEST) {
+            Check.P6_STEADY_LINK_IS_NOT_FLAGGED.require(
+                    question.record.ruling.ranking().stream()
+                            .noneMatch(entry -> entry.playerId().equals(player.id)
+                                    && !entry.flags().isEmpty()),
+                    () -> this + " was flagged with " + evidence);
+        }
+    }
+
+    /** A new connection has too few samples for the server to accept a long round trip as usual. */
+    private boolean hadEstablishedConnection() {
+        long sinceAt = question.record.sentAt - Fault.RECOVERY_MICROS;
+        return player.hadOneConnection(sinceAt, record.replyReadAt == 0 ? simulator.getTime() : record.replyReadAt)
+                && player.sockets.stream()
+                        .anyMatch(socket -> socket.welcomedAt < sinceAt
+                                && socket.closedAt > sinceAt
+                                && player.room.faults.stream()
+                                        .noneMatch(fault -> fault.overlapsInterval(
+                                                socket.welcomedAt, socket.welcomedAt + SAMPLING_MICROS)));
     }
 }

@@ -42,6 +42,10 @@ record Fault(Kind kind, List<Node> nodes, long startedAt, long endedAt) {
         STOP,
         DRAIN;
 
+        boolean canSeparateReplicas() {
+            return this != CLIENT_PARTITION && this != STALL_CLIENTS && this != RESET_CLIENTS;
+        }
+
         boolean isPause() {
             return this == PROCESS_PAUSE || this == THREAD_PAUSE;
         }

@@ -54,6 +54,11 @@ class MutationTest {
                 "return RefusalReason.EXCEEDS_ROUND_TRIP;",
                 "",
                 "impossible_time_accepted"),
+        SKIP_DELAY_LIMIT(
+                "timing/ReactionBounds.java",
+                "return delayedWithoutDoubt ||",
+                "return",
+                "P3_EXCESSIVE_DELAY_IS_REFUSED"),
         NEVER_FLAG(
                 "timing/DelayFlags.java",
                 "return unexplainedMicros >",

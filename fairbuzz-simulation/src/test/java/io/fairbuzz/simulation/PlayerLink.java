@@ -13,7 +13,8 @@ final class PlayerLink {
         BROADBAND(30_000, 90_000),
         /** Mostly at its minimum; handoffs come without warning. */
         MOBILE(80_000, MAX_ROUND_TRIP_MICROS),
-        CONGESTED(800_000, MAX_ROUND_TRIP_MICROS);
+        CONGESTED(800_000, MAX_ROUND_TRIP_MICROS),
+        STEADY_SLOW(895_000, MAX_ROUND_TRIP_MICROS);
 
         final long minRoundTripMicros;
         final long maxRoundTripMicros;

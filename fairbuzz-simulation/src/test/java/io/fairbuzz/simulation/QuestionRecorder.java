@@ -5,6 +5,7 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.loadtest.history.QuestionRecord;
+import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.RankingEntry;
@@ -113,10 +114,23 @@ final class QuestionRecorder {
                 RulingFrames.formatName(summary.closeReason()),
                 ranking);
         record.mayHaveMetFault = !listFaults().isEmpty();
+        simulator.addToCounter("ruling.buzzer_cutoff", summary.cutoffMicros() < settings.answerWindowMicros() ? 1 : 0);
+        simulator.addToCounter(
+                "ruling.tie",
+                ranking.size()
+                        - ranking.stream()
+                                .map(RankingEntry::reactionUs)
+                                .distinct()
+                                .count());
         answers.values().forEach(AnswerRecorder::completeRecord);
         Check.P3_ROUND_TRIP_IS_BOUNDED.require(
-                listFaults().size() > 1
-                        || ranking.stream().noneMatch(entry -> entry.flags().contains("unverified_round_trip")),
+                listFaults().stream()
+                                        .filter(fault -> fault.kind().canSeparateReplicas())
+                                        .count()
+                                > 1
+                        || ranking.stream()
+                                .noneMatch(entry -> entry.flags().contains("unverified_round_trip")
+                                        && answers.get(entry.playerId()).record.honesty != Honesty.OVER_REPORT),
                 () -> this + " has an unverified round trip after only " + listFaults());
     }
 

@@ -53,7 +53,8 @@ class SimulationTest {
                                         Findings.Counter.HONEST_WINNERS_VERIFIED,
                                         Findings.Counter.UNDER_REPORT_WINNERS_FLAGGED)
                                 .map(counter -> "history." + counter),
-                        Stream.of("player.hedged", "raft.disk_rolled_back", "raft.snapshot_installed"))
+                        Stream.of("player.hedged", "raft.disk_rolled_back", "raft.snapshot_installed"),
+                        Stream.of("ruling.buzzer_cutoff", "ruling.tie"))
                 .flatMap(Function.identity())
                 .toList();
     }

@@ -63,7 +63,8 @@ final class PromptDelivery {
         acknowledgedAt = Math.min(acknowledgedAt, arrivedLatest);
         windowStartedAt = arrivedEarliest;
         cutoffPingId = 0;
-        prober.estimator.addSample(arrivedLatest, arrivedEarliest - sentLatest, arrivedLatest - sentEarliest);
+        // Only a lower bound, because the client may have had the prompt earlier on another connection.
+        prober.estimator.addSample(arrivedLatest, arrivedEarliest - sentLatest, Long.MAX_VALUE);
     }
 
     /** Records the text or control pong of {@code pingId}. */

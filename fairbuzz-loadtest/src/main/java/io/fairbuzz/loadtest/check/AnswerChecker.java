@@ -111,7 +111,10 @@ final class AnswerChecker {
                         record.conflictingUs.stream().reduce(record.reportedUs, Math::max) > rules.windowMicros();
                     case "false_start" -> shortestMicros < rules.minReactionMicros();
                     case "excessive_delay" ->
-                        round.computeReplyIntervalMicros() - shortestMicros > LinkEligibility.MAX_LINK_DELAY_MICROS;
+                        round.computeReplyIntervalMicros() - shortestMicros
+                                > (shortestMicros < record.trueReactionUs && !round.isHonest()
+                                        ? LinkEligibility.MAX_LINK_DELAY_MICROS
+                                        : round.question().room().maxLinkDelayUs);
                     default -> false;
                 };
     }

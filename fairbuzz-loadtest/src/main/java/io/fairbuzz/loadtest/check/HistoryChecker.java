@@ -76,6 +76,9 @@ public final class HistoryChecker {
         }
         RulingChecker.checkRuling(ruling, rules, violations);
         RuledQuestion ruled = RuledQuestion.of(room, question, ruling, rules);
+        if ("time_limit".equals(ruling.closeReason()) && !ruled.reportsWallTimeLimit()) {
+            violations.accept(Violation.PROTOCOL_ERROR, "close_reason is time_limit within 60 s of the question");
+        }
         findings.wallTimeLimitCount += ruled.reportsWallTimeLimit() ? 1 : 0;
         Map<String, RankingEntry> entries = new HashMap<>();
         ruling.ranking().forEach(entry -> entries.putIfAbsent(entry.playerId(), entry));

@@ -15,6 +15,8 @@ import java.util.stream.LongStream;
  */
 record RuledQuestion(
         RoomHistory room, QuestionRecord record, Ruling ruling, QuestionRules rules, long promptedAt, long closedAt) {
+    private static final long MIN_WALL_TIME_LIMIT_MICROS = 60_000_000;
+
     static RuledQuestion of(RoomHistory room, QuestionRecord record, Ruling ruling, QuestionRules rules) {
         long promptedAt = room.players.stream()
                 .map(player -> player.findRound(record.round))
@@ -28,8 +30,9 @@ record RuledQuestion(
         return new RuledQuestion(room, record, ruling, rules, Math.max(record.sentAt, promptedAt), closedAt);
     }
 
+    /** A report that comes too early does not count. */
     boolean reportsWallTimeLimit() {
-        return "time_limit".equals(ruling.closeReason());
+        return "time_limit".equals(ruling.closeReason()) && closedAt - record.sentAt >= MIN_WALL_TIME_LIMIT_MICROS;
     }
 
     boolean isWinnerVerified() {

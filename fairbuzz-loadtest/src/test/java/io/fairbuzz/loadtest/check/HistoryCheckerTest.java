@@ -94,6 +94,7 @@ class HistoryCheckerTest {
                 new Defect(Violation.WRONGLY_VERIFIED_WINNER, "at the wall-time limit", room -> {
                     room.winnerVerified = true;
                     room.closeReason = "time_limit";
+                    room.question.sentAt = START_AT - 60_000_000;
                     room.publishRuling("a", "b", "c");
                 }),
                 new Defect(
@@ -130,6 +131,15 @@ class HistoryCheckerTest {
                                 .getFirst()
                                 .localStatuses()
                                 .add(200)),
+                new Defect(Violation.PROTOCOL_ERROR, "an early wall-time limit", room -> {
+                    room.closeReason = "time_limit";
+                    room.publishRuling("a", "b", "c");
+                }),
+                new Defect(Violation.FALSE_REFUSAL_REASON, "an honest answer 2 s late", room -> {
+                    room.getRound("c").reply = "excessive_delay";
+                    room.getRound("c").replyReadAt += 2_000_000;
+                    room.publishRuling("a", "b");
+                }),
                 new Defect(Violation.COUNTED_TWICE, "two entries", room -> room.publishRuling("a", "b", "b", "c")),
                 new Defect(Violation.IMPOSSIBLE_TIME_ACCEPTED, "448 ms within 427 ms", room -> {
                     room.setReaction("c", 448_000);
@@ -239,6 +249,7 @@ class HistoryCheckerTest {
     void missedPromptIsAnEligibleRefusalUnlessTheRulingReportsTheLimit(String closeReason, int expectedCount) {
         fixture.getPlayer("a").rounds.clear();
         fixture.closeReason = closeReason;
+        fixture.question.sentAt = START_AT - 60_000_000;
         fixture.publishRuling("b", "c");
 
         Findings findings = checkHistory("");
