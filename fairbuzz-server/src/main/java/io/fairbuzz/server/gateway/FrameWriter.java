@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameWriter {
     // Owned by WriteScheduler.
     boolean inUrgentQueue;
+    long queuedAtMicros;
     WriteScheduler.@Nullable DeferredWrite deferredWrite;
 
     private final PlayerChannel owner;

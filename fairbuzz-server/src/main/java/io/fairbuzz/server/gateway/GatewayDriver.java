@@ -9,6 +9,7 @@ import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.PlayerToken;
+import io.fairbuzz.server.metrics.RoundStages;
 import io.fairbuzz.server.shard.BurstThrottle;
 import io.fairbuzz.server.shard.StreamRouter;
 import java.security.SecureRandom;
@@ -38,7 +39,7 @@ final class GatewayDriver implements PlayerService {
 
     private static final long PROMPT_SLICE_MICROS = 1_000;
 
-    private record InboundPacket(String fromNodeId, int shard, ReplicaPacket packet) {}
+    private record InboundPacket(String fromNodeId, int shard, ReplicaPacket packet, long queuedAtMicros) {}
 
     private final Queue<InboundPacket> inbox = new LinkedBlockingQueue<>(INBOX_CAPACITY);
     private final Backlog inboxBacklog = new Backlog();
@@ -146,7 +147,7 @@ final class GatewayDriver implements PlayerService {
 
     /** Any thread. */
     private void enqueuePacket(String fromNodeId, int shard, ReplicaPacket packet) {
-        if (inbox.offer(new InboundPacket(fromNodeId, shard, packet))) {
+        if (inbox.offer(new InboundPacket(fromNodeId, shard, packet, GatewayEventLoop.getNowMicros()))) {
             loop.executeUnlessStopped(() -> {});
         }
     }
@@ -196,6 +197,10 @@ final class GatewayDriver implements PlayerService {
             if (inbound.packet() instanceof ReplicaPacket.Batch batch
                     && !batch.messages().isEmpty()) {
                 busyUntilMicros = startMicros + BUSY_MICROS;
+                loop.getStages()
+                        .sampleDelay(
+                                RoundStages.Stage.GATEWAY_QUEUE,
+                                GatewayEventLoop.getNowMicros() - inbound.queuedAtMicros());
             }
             gateway.receivePacket(inbound.fromNodeId(), inbound.shard(), inbound.packet());
             if (GatewayEventLoop.getNowMicros() - startMicros >= sliceMicros) {

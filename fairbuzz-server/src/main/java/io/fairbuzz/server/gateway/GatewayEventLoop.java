@@ -1,6 +1,7 @@
 package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.server.FatalError;
+import io.fairbuzz.server.metrics.RoundStages;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -43,7 +44,8 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     private record Timeout(long deadlineMicros, Runnable action) {}
 
     private final DrainTracker drainTracker;
-    private final WriteScheduler writeScheduler = new WriteScheduler();
+    private final WriteScheduler writeScheduler;
+    private final RoundStages stages;
     private final FrameEncoder frameEncoder = new FrameEncoder();
     private final ArrayDeque<Timeout> dueTimeouts = new ArrayDeque<>();
 
@@ -60,7 +62,7 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     private long refusingUntilMicros = Long.MIN_VALUE;
 
-    GatewayEventLoop(IoEventLoopGroup parent, Executor executor, boolean useEpoll) {
+    GatewayEventLoop(IoEventLoopGroup parent, Executor executor, boolean useEpoll, RoundStages stages) {
         DrainTracker tracker = new DrainTracker(useEpoll ? EPOLL_MAX_EVENT_COUNT : NIO_MAX_EVENT_COUNT);
         super(
                 parent,
@@ -69,6 +71,8 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
                         ? EpollIoHandler.newFactory(EPOLL_MAX_EVENT_COUNT, () -> tracker)
                         : NioIoHandler.newFactory(SelectorProvider.provider(), () -> tracker));
         this.drainTracker = tracker;
+        this.stages = stages;
+        this.writeScheduler = new WriteScheduler(stages);
     }
 
     static long getNowMicros() {
@@ -82,6 +86,10 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     PlayerService getService() {
         return Objects.requireNonNull(service);
+    }
+
+    RoundStages getStages() {
+        return stages;
     }
 
     FrameEncoder getFrameEncoder() {

@@ -6,6 +6,7 @@ import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.fairbuzz.protocol.player.ServerMessage;
+import io.fairbuzz.server.metrics.RoundStages;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -216,6 +217,9 @@ final class PlayerChannel extends ChannelInboundHandlerAdapter implements FrameR
     private void handleMessage(ClientMessage message) {
         if (listener != null && !(message instanceof ClientMessage.Join)) {
             listener.onMessage(message, earliestMicros, latestMicros);
+            if (message instanceof ClientMessage.Answer) {
+                loop.getStages().sampleDelay(RoundStages.Stage.SOCKET, latestMicros - earliestMicros);
+            }
         } else if (listener == null && message instanceof ClientMessage.Join join) {
             cancelJoinTimeout();
             pendingJoin = join;

@@ -2,6 +2,7 @@ package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
+import io.fairbuzz.server.metrics.RoundStages;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -67,7 +68,7 @@ final class SocketServer implements AutoCloseable {
             throws IOException {
         admission = new ConnectionAdmission(options.maxConnectionCount(), limits, options.meterRegistry());
         anonymousInput = new ConnectionBudget("anonymous_input", limits.anonymousInputBytes(), options.meterRegistry());
-        eventLoops = createEventLoops(options.eventLoopCount(), useEpoll);
+        eventLoops = createEventLoops(options.eventLoopCount(), useEpoll, new RoundStages(options.meterRegistry()));
         for (EventExecutor executor : eventLoops) {
             GatewayEventLoop loop = (GatewayEventLoop) executor;
             loop.submit(() -> loop.setService(serviceFactory.apply(loop))).syncUninterruptibly();
@@ -134,12 +135,12 @@ final class SocketServer implements AutoCloseable {
                         new UpgradeHandler(channel, options.httpInitializer(), admission, handshakeTimeout));
     }
 
-    private static EventLoopGroup createEventLoops(int count, boolean useEpoll) {
+    private static EventLoopGroup createEventLoops(int count, boolean useEpoll, RoundStages stages) {
         // The handler factory is unused: each loop creates its own around its DrainTracker.
         return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("gateway"), NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
-                return new GatewayEventLoop(this, executor, useEpoll);
+                return new GatewayEventLoop(this, executor, useEpoll, stages);
             }
         };
     }

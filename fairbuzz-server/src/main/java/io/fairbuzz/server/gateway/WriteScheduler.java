@@ -1,5 +1,6 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.server.metrics.RoundStages;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -25,13 +26,19 @@ final class WriteScheduler {
     private final Queue<FrameWriter> urgentWriters = new ArrayDeque<>();
     private final Queue<DeferredWrite> deferredWrites = new PriorityQueue<>();
     private final Backlog dueWrites = new Backlog();
+    private final RoundStages stages;
 
     /** The token bucket of writes before their deadline: it is empty while this time is in the future. */
     private long nextEarlyWriteMicros = Long.MIN_VALUE;
 
+    WriteScheduler(RoundStages stages) {
+        this.stages = stages;
+    }
+
     void scheduleWrite(FrameWriter writer) {
         if (!writer.inUrgentQueue) {
             writer.inUrgentQueue = true;
+            writer.queuedAtMicros = GatewayEventLoop.getNowMicros();
             urgentWriters.add(writer);
         }
     }
@@ -77,6 +84,7 @@ final class WriteScheduler {
         } else if (!urgentWriters.isEmpty()) {
             FrameWriter writer = urgentWriters.remove();
             writer.inUrgentQueue = false;
+            stages.sampleDelay(RoundStages.Stage.FAN_OUT, nowMicros - writer.queuedAtMicros);
             writer.writeQueuedFrames();
         } else if (deferred != null && nextEarlyWriteMicros <= nowMicros) {
             nextEarlyWriteMicros = EARLY_WRITE_INTERVAL_MICROS

@@ -8,6 +8,7 @@ import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.stream.ReplicaPacket;
+import io.fairbuzz.server.metrics.RoundStages;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicatedStateMachine;
 import io.fairbuzz.server.replication.ReplicationService;
@@ -17,7 +18,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -53,6 +56,9 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
 
     /** Owned by {@link #thread}. */
     private ShardReplica replica;
+
+    /** When the primary appended each entry that it has not applied yet. Owned by {@link #thread}. */
+    private final Queue<Long> appendTimes = new ArrayDeque<>();
 
     private volatile ShardHost.Activity activity = new ShardHost.Activity(0, 0);
 
@@ -101,6 +107,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
                 services.router().getBurstThrottle().waitUntilQuiet(receivedAtNanos);
             }
             replica.applyEntry(term, data, replayed);
+            appendTimes.poll();
         });
     }
 
@@ -112,7 +119,10 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
 
     @Override
     public void onLeaderStart(long term) {
-        thread.execute(() -> replica.startLeading(term));
+        thread.execute(() -> {
+            appendTimes.clear();
+            replica.startLeading(term);
+        });
     }
 
     @Override
@@ -157,6 +167,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
 
     @Override
     public void appendEntry(long term, byte[] entry) {
+        appendTimes.add(readClock());
         getLog().append(term, entry);
     }
 
@@ -199,7 +210,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
 
     @Override
     public void observeRuling(CloseEvidence evidence, long waitMicros) {
-        services.metrics().recordRuling(evidence, waitMicros);
+        services.metrics().recordRuling(evidence, waitMicros, readClock() - appendTimes.element());
     }
 
     @Override
@@ -223,7 +234,11 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
 
     private void receivePacket(String fromNodeId, long gatewayId, GatewayPacket packet) {
         if (thread.getQueueDepth() < MAX_QUEUE_DEPTH) {
-            thread.execute(() -> replica.receivePacket(fromNodeId, gatewayId, packet));
+            long queuedAt = readClock();
+            thread.execute(() -> {
+                services.metrics().stages.sampleDelay(RoundStages.Stage.PRIMARY_QUEUE, readClock() - queuedAt);
+                replica.receivePacket(fromNodeId, gatewayId, packet);
+            });
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.server.metrics.RoundStages;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -18,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The meters that all replicas of a node share. */
 final class ShardMetrics {
+    final RoundStages stages;
+
     private final Map<CloseEvidence.Reason, Timer> rulingWaits = new EnumMap<>(CloseEvidence.Reason.class);
     private final Map<RefusalReason, Counter> refusals = new EnumMap<>(RefusalReason.class);
     private final Counter acceptedAnswers;
     private final Counter lateWinners;
 
     ShardMetrics(MeterRegistry registry) {
+        stages = new RoundStages(registry);
         Duration[] buckets = IntStream.of(5, 10, 25, 50, 100, 250, 500, 1000, 2000, 4000, 8000, 16_000)
                 .mapToObj(Duration::ofMillis)
                 .toArray(Duration[]::new);
@@ -52,7 +56,12 @@ final class ShardMetrics {
                 .register(registry);
     }
 
-    void recordRuling(CloseEvidence evidence, long waitMicros) {
+    /** {@code waitMicros} includes {@code commitMicros}. */
+    void recordRuling(CloseEvidence evidence, long waitMicros, long commitMicros) {
+        stages.recordDelay(RoundStages.Stage.COMMIT, commitMicros);
+        if (evidence.reason() == CloseEvidence.Reason.ALL_RESPONDED) {
+            stages.recordDelay(RoundStages.Stage.PRIMARY, waitMicros - commitMicros);
+        }
         requireNonNull(rulingWaits.get(evidence.reason())).record(waitMicros, TimeUnit.MICROSECONDS);
     }
 
