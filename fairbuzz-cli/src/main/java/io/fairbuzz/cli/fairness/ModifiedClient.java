@@ -13,24 +13,28 @@ import java.util.random.RandomGenerator;
 record ModifiedClient(Strategy strategy, Scheduler scheduler, RandomGenerator random)
         implements PlayerListener, LinkObserver {
     static final List<Strategy> STRATEGIES = List.of(
-            new Strategy("Honest", 0, 1, 0),
-            new Strategy("Subtracts 30 ms", 30, 1, 0),
-            new Strategy("Subtracts 60 ms", 60, 1, 0),
-            new Strategy("Subtracts 100 ms", 100, 1, 0),
-            new Strategy("Subtracts 2,500 ms from every fourth answer", 2500, 4, 0),
-            new Strategy("Subtracts 100 ms, delays probes by 100 ms", 100, 1, 100),
-            new Strategy("Subtracts 2,800 ms, delays probes by 2,800 ms", 2800, 1, 2800),
-            new Strategy("Subtracts 3,100 ms, delays probes by 2,800 ms", 3100, 1, 2800));
+            new Strategy("Honest", 0, 0, 0),
+            new Strategy("Script subtracts 30 ms", 30, 0, 0),
+            new Strategy("Script subtracts 300 ms", 300, 0, 0),
+            new Strategy("Script subtracts 800 ms, delays its pongs as much", 800, 800, 0),
+            new Strategy("Script subtracts 2,500 ms", 2500, 0, 0),
+            new Strategy("Native client subtracts 800 ms, delays all pongs as much", 800, 800, 800),
+            new Strategy("Native client subtracts 2,500 ms, delays all pongs as much", 2500, 2500, 2500));
 
-    /** Subtracts {@code gainMillis} from one answer in {@code period}, and withholds pongs and display acknowledgements. */
-    record Strategy(String name, long gainMillis, int period, long probeDelayMillis) {}
+    /** Subtracts {@code gainMillis} from each answer. It withholds text pongs and display acknowledgements, and control pongs, for the given times. */
+    record Strategy(String name, long gainMillis, long probeDelayMillis, long controlDelayMillis) {}
 
     @Override
     public void onPrompt(PlayerSession session, ServerMessage.Prompt prompt) {
         long reportedMicros = random.nextLong(200_000, 400_000);
-        long gainMicros = prompt.question() % strategy.period() == 0 ? strategy.gainMillis() * 1000 : 0;
+        long gainMicros = strategy.gainMillis() * 1000;
         scheduler.scheduleAfter(
                 reportedMicros + gainMicros, () -> session.submitAnswer(prompt.question(), reportedMicros, null));
+    }
+
+    @Override
+    public long getControlHoldMicros() {
+        return strategy.controlDelayMillis() * 1000;
     }
 
     @Override

@@ -24,8 +24,9 @@ import picocli.CommandLine.Mixin;
         description =
                 "Plays modified clients on a local cluster, and writes how often they are ranked and flagged to under-reporting.md.")
 final class UnderReportingCommand implements Callable<Integer> {
-    private static final int ROOM_COUNT = 100;
+    private static final int ROOM_COUNT = 50;
     private static final int QUESTION_COUNT = 12;
+    private static final Duration LINK_MEASUREMENT_TIME = Duration.ofSeconds(4);
     private static final Duration ROOM_SPACING = Duration.ofMillis(10);
     private static final QuestionBody QUESTION = QuestionBody.of("Buzz!").withAnswerWindowMs(5000);
 
@@ -52,6 +53,7 @@ final class UnderReportingCommand implements Callable<Integer> {
             for (int index = 0; index < ROOM_COUNT; index++) {
                 roomIds.add(createRoom(cluster, random));
             }
+            Thread.sleep(LINK_MEASUREMENT_TIME);
             for (int question = 1; question <= QUESTION_COUNT; question++) {
                 System.out.println("Question " + question + " of " + QUESTION_COUNT);
                 for (String roomId : roomIds) {
@@ -63,9 +65,8 @@ final class UnderReportingCommand implements Callable<Integer> {
                 }
             }
         }
-        List<String> lines = new ArrayList<>(List.of(
-                "| Client | RTT, ms | Answers ranked | Answers flagged | Players flagged by their third answer |",
-                "|---|---|---|---|---|"));
+        List<String> lines = new ArrayList<>(
+                List.of("| Client | RTT, ms | Answers ranked | Answers flagged |", "|---|---|---|---|"));
         PLAYER_KINDS.forEach(kind -> lines.add(formatRow(kind, rulings)));
         options.writeTable("under-reporting.md", lines);
         return 0;
@@ -99,19 +100,14 @@ final class UnderReportingCommand implements Callable<Integer> {
 
     private static String formatRow(PlayerKind kind, List<Ruling> rulings) {
         List<Ruling> flagged = selectRulings(rulings, kind, List.of("unexplained_delay"));
-        long flaggedPlayerCount = flagged.stream()
-                .filter(ruling -> ruling.question() <= 3)
-                .map(Ruling::roomId)
-                .distinct()
-                .count();
+
         return String.format(
                 Locale.ROOT,
-                "| %s | %d | %.1f%% | %.1f%% | %.0f%% |",
+                "| %s | %d | %.1f%% | %.1f%% |",
                 kind.strategy().name(),
                 kind.rttMillis(),
                 100.0 * selectRulings(rulings, kind, List.of()).size() / rulings.size(),
-                100.0 * flagged.size() / rulings.size(),
-                100.0 * flaggedPlayerCount / ROOM_COUNT);
+                100.0 * flagged.size() / rulings.size());
     }
 
     /** Returns the rulings that rank the player of {@code kind} with all of {@code flags}. */

@@ -57,7 +57,7 @@ class DisputeEvidenceIT {
             assertThat(getNumber(paused, "/pause_ms")).isGreaterThan(300);
             assertThat(getNumber(paused, "/round_trip_us") - getNumber(paused, "/min_round_trip_us"))
                     .isGreaterThan(300_000);
-            assertThat(getNumber(paused, "/unexplained_delay_ms")).isZero();
+            assertThat(getNumber(paused, "/unexplained_delay_ms")).isPositive();
 
             AnswerReport late = cluster.host().getAnswer(roomId, 1, "late").join();
             assertThat(late.status()).isEqualTo("no_answer");

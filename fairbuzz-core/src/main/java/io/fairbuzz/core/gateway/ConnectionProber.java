@@ -9,7 +9,7 @@ import io.fairbuzz.core.timing.Timeouts;
 /** The probes of one connection, which are its pings and prompts: which are unanswered, and what their round trips predict. */
 final class ConnectionProber {
 
-    private static final long CONFIRMATION_PING_DELAY_MICROS = 200_000;
+    private static final long CONFIRMATION_INTERVAL_MICROS = 400_000;
 
     final DelayEstimator estimator = new DelayEstimator();
     final ControlPings controlPings = new ControlPings();
@@ -89,9 +89,9 @@ final class ConnectionProber {
     }
 
     /** Pings a slow connection often until its usual round trip is confirmed. Returns the time of the next ping. */
-    long expediteConfirmation(long now) {
+    long expediteConfirmation() {
         if (controlPings.isUnconfirmed()) {
-            nextPingAt = Math.min(nextPingAt, now + CONFIRMATION_PING_DELAY_MICROS);
+            nextPingAt = Math.min(nextPingAt, lastPingAt + CONFIRMATION_INTERVAL_MICROS);
         }
         return nextPingAt;
     }

@@ -145,7 +145,7 @@ public final class Gateway {
     public long tick(long drainedAt, boolean busy) {
         long now = serviceClock.readClock();
         clock.recordDrain(drainedAt);
-        pingSchedule.startTick(sessions.size(), busy);
+        pingSchedule.startTick(sessions.size(), busy, serviceClock.getServiceTime() < delayingJoinsUntil);
         timers.runDueTimers(now, Integer.MAX_VALUE);
         if (silenceMonitor.isComparing(drainedAt)
                 && now - pingSchedule.getLastPingAt() >= SilenceMonitor.COMPARISON_INTERVAL_MICROS) {

@@ -23,11 +23,11 @@ final class PingSchedule {
     }
 
     /** While the gateway is {@code busy}, a ping waits for as long as the previous one's promise allows. */
-    void startTick(int connectionCount, boolean busy) {
+    void startTick(int connectionCount, boolean busy, boolean overloaded) {
         intervalMicros = Math.clamp(
                 roundUpToGroup(connectionCount * MICROS_PER_CONNECTION),
                 Timeouts.MIN_PING_INTERVAL_MICROS,
-                Timeouts.MAX_PING_INTERVAL_MICROS);
+                Timeouts.MAX_PING_INTERVAL_MICROS * (overloaded ? 2 : 1));
         optionalPingCount = busy ? 0 : MAX_OPTIONAL_PINGS_PER_TICK;
     }
 

@@ -102,7 +102,7 @@ public final class PlayerSession {
     /** Receives the pong of a WebSocket control ping. It shows that the path works, but not that the page's script runs. */
     public void onControlPong(int id, long arrivedEarliest, long arrivedLatest) {
         if (open && prober.recordControlPong(id, arrivedEarliest, arrivedLatest)) {
-            timer.scheduleNoLaterThan(prober.expediteConfirmation(arrivedLatest));
+            timer.scheduleNoLaterThan(prober.expediteConfirmation());
             if (delivery != null) {
                 delivery.recordPong(id, arrivedLatest);
             }

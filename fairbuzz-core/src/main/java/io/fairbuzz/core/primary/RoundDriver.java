@@ -230,11 +230,13 @@ final class RoundDriver {
         Ranking ranking = round.buildRanking(reason);
         proposedRanking = ranking;
         LogRecord.Ruling ruling = round.createRuling(ranking, now, isDisturbed());
-        pipeline.proposeDecision(ruling, () -> {
-            environment.observeRuling(ruling.evidence(), clock.readClock() - lastResponseAt);
-            onRuled.accept(ranking);
-        });
+        pipeline.proposeDecision(ruling, () -> publishRuling(ranking, ruling.evidence()));
         pipeline.expediteCommit();
+    }
+
+    private void publishRuling(Ranking ranking, CloseEvidence evidence) {
+        environment.observeRuling(evidence, clock.readClock() - lastResponseAt);
+        onRuled.accept(ranking);
     }
 
     private void requestStep() {

@@ -1,25 +1,25 @@
 package io.fairbuzz.server.gateway;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.util.concurrent.EventExecutor;
-import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the connections accepted in one iteration, so that a saturated loop leaves a storm of hedged connections in the
- * kernel's accept queue, where it costs nothing. Reconnecting players wait there too, so a lasting queue is an overload.
+ * Limits the connections accepted in one iteration, so that connected players go ahead of a connection storm. Reconnecting
+ * players wait in the kernel's accept queue too, so a lasting queue is an overload, and is then drained faster: clients
+ * abandon a connection that has waited for seconds and open another, which would keep the queue full for ever.
  */
 final class AcceptQueueMonitor extends ChannelInboundHandlerAdapter {
-    private static final int MAX_ACCEPTS_PER_ITERATION = 16;
-
-    /** The pause after a full batch while any loop is saturated: connected players go ahead of new connections. */
-    private static final long SATURATION_PAUSE_MILLIS = 200;
+    private static final int BATCH_SIZE = 16;
+    private static final int OVERLOAD_BATCH_SIZE = 256;
 
     private final ConnectionAdmission admission;
     private final Backlog backlog = new Backlog();
+    // By default the epoll transport accepts one connection for each poll, whatever maxMessagesPerRead is.
+    private final MaxMessagesRecvByteBufAllocator allocator =
+            new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false).maxMessagesPerRead(BATCH_SIZE);
     private int acceptedCount;
 
     AcceptQueueMonitor(ConnectionAdmission admission) {
@@ -28,12 +28,7 @@ final class AcceptQueueMonitor extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        // By default the epoll transport accepts one connection for each poll, whatever maxMessagesPerRead is.
-        context.channel()
-                .config()
-                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
-                        .respectMaybeMoreData(false)
-                        .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
+        context.channel().config().setRecvByteBufAllocator(allocator);
     }
 
     @Override
@@ -52,24 +47,12 @@ final class AcceptQueueMonitor extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         long nowMicros = GatewayEventLoop.getNowMicros();
-        backlog.recordTurn(acceptedCount == MAX_ACCEPTS_PER_ITERATION, nowMicros);
-        if (acceptedCount == MAX_ACCEPTS_PER_ITERATION && isAnyLoopSaturated(context)) {
-            ChannelConfig config = context.channel().config().setAutoRead(false);
-            context.executor().schedule(() -> config.setAutoRead(true), SATURATION_PAUSE_MILLIS, TimeUnit.MILLISECONDS);
-        }
+        backlog.recordTurn(acceptedCount >= BATCH_SIZE, nowMicros);
         acceptedCount = 0;
+        allocator.maxMessagesPerRead(backlog.isOverloaded(nowMicros) ? OVERLOAD_BATCH_SIZE : BATCH_SIZE);
         if (backlog.isOverloaded(nowMicros)) {
             ((GatewayEventLoop) context.channel().eventLoop()).recordRefusedConnection();
         }
         context.fireChannelReadComplete();
-    }
-
-    private static boolean isAnyLoopSaturated(ChannelHandlerContext context) {
-        for (EventExecutor loop : context.executor().parent()) {
-            if (((GatewayEventLoop) loop).isSaturated()) {
-                return true;
-            }
-        }
-        return false;
     }
 }

@@ -36,9 +36,8 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     private static final long EVENT_BUCKET_THRESHOLD_MICROS = 100_000;
 
     private static final long TICK_TOLERANCE_MICROS = 1_000;
-    private static final long JOIN_SLICE_MICROS = 1_000;
 
-    /** A join backlog is an overload after this long, and a refused connection for this long. */
+    /** A refused connection is an overload for this long. */
     private static final long OVERLOAD_MICROS = 500_000;
 
     private record Timeout(long deadlineMicros, Runnable action) {}
@@ -52,10 +51,10 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     /** At most one for each connection. */
     private final ArrayDeque<Runnable> pendingJoins = new ArrayDeque<>();
 
+    private final Backlog joinBacklog = new Backlog();
     private @Nullable PlayerService service;
     private @Nullable Future<?> tick;
     private long tickAtMicros = Long.MIN_VALUE;
-    private long joinBacklogSinceMicros;
 
     /** A leaky bucket of socket events, as the time at which it will be empty. */
     private long eventBucketEmptyMicros = Long.MIN_VALUE;
@@ -98,9 +97,7 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     /** Runs {@code join} after the input of this iteration, and in slices, so that answers go ahead of a join storm. */
     void deferJoin(Runnable join) {
-        if (pendingJoins.isEmpty()) {
-            joinBacklogSinceMicros = getNowMicros();
-        }
+
         pendingJoins.add(join);
     }
 
@@ -114,9 +111,7 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     }
 
     boolean isOverloaded(long nowMicros) {
-        return nowMicros < refusingUntilMicros
-                || isSaturated()
-                || (!pendingJoins.isEmpty() && nowMicros - joinBacklogSinceMicros > OVERLOAD_MICROS);
+        return nowMicros < refusingUntilMicros || isSaturated() || joinBacklog.isOverloaded(nowMicros);
     }
 
     WriteScheduler getWriteScheduler() {
@@ -152,10 +147,11 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
             while (!dueTimeouts.isEmpty() && dueTimeouts.getFirst().deadlineMicros() < drainedUntilMicros) {
                 dueTimeouts.removeFirst().action().run();
             }
-            long joinDeadlineMicros = getNowMicros() + JOIN_SLICE_MICROS;
+            long joinDeadlineMicros = getNowMicros() + joinBacklog.getSliceMicros(getNowMicros());
             while (!pendingJoins.isEmpty() && getNowMicros() < joinDeadlineMicros) {
                 pendingJoins.removeFirst().run();
             }
+            joinBacklog.recordTurn(!pendingJoins.isEmpty(), getNowMicros());
             long intervalMicros = service == null ? 0 : service.advanceTime(getNowMicros(), drainedUntilMicros);
             if (intervalMicros > 0 && !isShuttingDown()) {
                 scheduleTick(intervalMicros);
