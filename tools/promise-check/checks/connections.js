@@ -1,6 +1,6 @@
 // Promises of the player protocol that must also hold under faults.
 import { isDeepStrictEqual } from 'node:util';
-import { getFrames, isExcluded } from './model.js';
+import { getFrames, isExcluded, overlapsInterval } from './model.js';
 
 /** @import {Check, ConnectionRecord, Expect, Model} from './model.js' */
 
@@ -50,13 +50,14 @@ function wasReplaced(model, { roomId, playerId, sessionId }, at) {
   return model.getSessions(roomId, playerId).findLast(({ startAt }) => startAt <= at)?.sessionId !== sessionId;
 }
 
-/** A stalled checker can be this late. @param {ConnectionRecord} connection @param {number} closedAt */
-function missedJoinTimeout({ at, frames }, closedAt) {
+/** A stalled checker or a paused proxy can be this late. @param {Model} model @param {ConnectionRecord} connection @param {number} closedAt */
+function missedJoinTimeout(model, { at, frames }, closedAt) {
   const join = frames.find(({ frame }) => frame.type === 'join');
-  return (
-    (join ? join.at + (join.lagMs ?? 0) : closedAt) - at > JOIN_TIMEOUT_MS &&
-    frames.every(({ kind }) => kind === 'sent')
+  const sentAt = join ? join.at + (join.lagMs ?? 0) : closedAt;
+  const proxyPause = model.outages.find(
+    (outage) => outage.cause === 'proxy' && overlapsInterval(outage, sentAt, closedAt),
   );
+  return (proxyPause?.at ?? sentAt) - at > JOIN_TIMEOUT_MS && frames.every(({ kind }) => kind === 'sent');
 }
 
 /** @type {Check[]} */
@@ -139,7 +140,7 @@ export const CONNECTION_CHECKS = [
           (close.code === 4001 && close.reason === 'banned' && model.getBan(roomId, playerId).startAt < close.at) ||
           (close.code === 4001 && close.reason === 'room_closed' && model.getClosure(roomId).startAt < close.at) ||
           [1001, 1006, 4002].includes(close.code) ||
-          (close.code === 4004 && missedJoinTimeout(connection, close.at)) ||
+          (close.code === 4004 && missedJoinTimeout(model, connection, close.at)) ||
           (close.code === 4003 && wasReplaced(model, connection, close.at));
         expect(
           isAllowed && frames.every(({ frame }) => frame.type !== 'error'),

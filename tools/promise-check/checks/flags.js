@@ -29,6 +29,13 @@ function getMaxRoundTripMs(participation) {
   return (getVerdicts(participation)[0]?.at ?? Infinity) - participation.round.requestedAt;
 }
 
+/** Returns the time from the welcome of the answer's connection to the opening. @param {Participation} participation */
+function getConnectionAgeMs(participation) {
+  const [{ connection }] = getStampedAnswers(participation);
+  const welcome = connection.frames.find(({ frame }) => frame.type === 'welcome');
+  return Math.floor(participation.round.requestedAt - (welcome?.at ?? Infinity));
+}
+
 /** @param {Participation} participation */
 function isFlagged({ entry }) {
   return entry.flags.length > 0;
@@ -39,7 +46,7 @@ function describeWin(model, winner, runnerUpMs) {
   const { name, entry, round } = winner;
   const roundTripMs = `${Math.floor(getMinRoundTripMs(winner))} to ${Math.ceil(getMaxRoundTripMs(winner))}`;
   const actions = model.getFaults(round).map(({ action }) => action);
-  return `${name}: reaction_us ${entry.reaction_us}, round trip ${roundTripMs} ms, runner-up ${runnerUpMs} ms, flags [${entry.flags}], winner_verified ${round.ruling.winner_verified}, faults: ${actions}`;
+  return `${name}: reaction_us ${entry.reaction_us}, round trip ${roundTripMs} ms, runner-up ${runnerUpMs} ms, flags [${entry.flags}], winner_verified ${round.ruling.winner_verified}, connection age ${getConnectionAgeMs(winner)} ms, faults: ${actions}`;
 }
 
 /** @type {Check[]} */
@@ -80,7 +87,8 @@ export const FLAG_CHECKS = [
         const describeViolation = () => describeWin(model, winner, runnerUpMs);
         const excessMs = getMaxRoundTripMs(winner) - runnerUpMs;
         if (excessMs <= VERIFIED_TOLERANCE_MS) expect(round.ruling.winner_verified, describeViolation);
-        if (plan?.profile !== 'steady_slow' || model.hasChangedSession(winner)) continue;
+        // Only a ping before the question explains a round trip.
+        if (plan?.profile !== 'steady_slow' || getConnectionAgeMs(winner) < plan.downlinkMs + plan.uplinkMs) continue;
         const unexplainedMs = getMaxRoundTripMs(winner) - plan.reactionUs / 1000 - plan.downlinkMs - plan.uplinkMs;
         if (unexplainedMs <= VERIFIED_TOLERANCE_MS) expect(!isFlagged(winner), describeViolation);
       }

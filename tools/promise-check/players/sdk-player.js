@@ -36,6 +36,7 @@ export class SdkPlayer {
 
   reloadPage() {
     this.stop();
+    this.#unconfirmedQuestions.clear();
     this.device.renewSessionId();
     this.#tab.runScript(() => this.#player.rejoin());
   }
