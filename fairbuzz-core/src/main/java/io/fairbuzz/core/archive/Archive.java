@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,39 @@ public final class Archive {
     public static final int FORMAT_VERSION = 2;
 
     private static final int PAGES_PER_STEP = 8;
+
+    /** The values that the store lacked at one moment: the live state and the unfinished results. */
+    public final class Snapshot {
+        private final Encodable liveState;
+        private final List<ResultWriter> writers;
+
+        private Snapshot(Encodable liveState, List<ResultWriter> writers) {
+            this.liveState = liveState;
+            this.writers = writers;
+        }
+
+        /** For the writing thread, before any further write. */
+        public void completeStore() {
+            completeStore(store::put);
+        }
+
+        /** For any thread. {@code put} must write to the store's contents of that moment, where reads also find the value. */
+        public void completeStore(BiConsumer<byte[], byte[]> put) {
+            for (ResultWriter writer : writers) {
+                // The writing thread may continue the original, whose further pages are not part of the snapshot.
+                new ResultWriter(writer.header, writer.results).storePages(put, Integer.MAX_VALUE);
+                synchronized (unfinishedWriters) {
+                    unfinishedWriters.remove(writer);
+                }
+            }
+            put.accept(
+                    ArchiveKeys.createLiveStateKey(),
+                    new BinaryWriter()
+                            .writeByte(FORMAT_VERSION)
+                            .writeValue(liveState)
+                            .toByteArray());
+        }
+    }
 
     private final KeyValueStore store;
     private final RoomStore rooms;
@@ -113,7 +147,7 @@ public final class Archive {
         String roomId = header.summary().roomId();
         int question = header.summary().question();
         ResultWriter writer = new ResultWriter(header, results);
-        if (!writer.storePages(store, PAGES_PER_STEP)) {
+        if (!writer.storePages(store::put, PAGES_PER_STEP)) {
             synchronized (unfinishedWriters) {
                 unfinishedWriters.add(writer);
             }
@@ -130,7 +164,7 @@ public final class Archive {
     /** Does one step of the writes that {@link #putRuling} left over, and returns whether more remain. */
     public boolean continueWrites() {
         synchronized (unfinishedWriters) {
-            if (!unfinishedWriters.isEmpty() && unfinishedWriters.element().storePages(store, PAGES_PER_STEP)) {
+            if (!unfinishedWriters.isEmpty() && unfinishedWriters.element().storePages(store::put, PAGES_PER_STEP)) {
                 unfinishedWriters.remove();
             }
             return !unfinishedWriters.isEmpty();
@@ -199,11 +233,10 @@ public final class Archive {
         return store.findValue(ArchiveKeys.createLateAnswerKey(roomId, question, playerId), JudgedAnswer::read);
     }
 
-    public void putLiveState(Encodable state) {
-        finishWrites();
-        store.put(
-                ArchiveKeys.createLiveStateKey(),
-                new BinaryWriter().writeByte(FORMAT_VERSION).writeValue(state).toByteArray());
+    public Snapshot captureSnapshot(Encodable liveState) {
+        synchronized (unfinishedWriters) {
+            return new Snapshot(liveState, List.copyOf(unfinishedWriters));
+        }
     }
 
     /** The value starts with its format version. */

@@ -4,6 +4,7 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.model.PlayerResult;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Stores one question's results in the layout of {@link ResultPages}, a page at a time. */
 final class ResultWriter {
@@ -23,11 +24,11 @@ final class ResultWriter {
     }
 
     /** Stores up to {@code maxPageCount} further pages, and returns whether the results are now complete. */
-    boolean storePages(KeyValueStore store, int maxPageCount) {
+    boolean storePages(BiConsumer<byte[], byte[]> put, int maxPageCount) {
         String roomId = header.summary().roomId();
         int question = header.summary().question();
         for (int count = 0; count < maxPageCount && nextPage < pageCount; count++, nextPage++) {
-            store.put(
+            put.accept(
                     ArchiveKeys.createResultsKey(roomId, question, nextPage),
                     new BinaryWriter().writeList(getPage(nextPage)).toByteArray());
             if (pageCount > 1) {
@@ -42,7 +43,7 @@ final class ResultWriter {
             return false;
         }
         for (int bucket = 0; bucket < buckets.length; bucket++) {
-            store.put(ArchiveKeys.createIndexKey(roomId, question, bucket), buckets[bucket].toByteArray());
+            put.accept(ArchiveKeys.createIndexKey(roomId, question, bucket), buckets[bucket].toByteArray());
         }
         return true;
     }

@@ -16,8 +16,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The participants with a bound answer, by index of arrival, encoded in one array. Ranking a large room from scattered
- * objects is limited by cache misses; this array and the primitive columns stay in the cache (journal/large-rooms.md).
+ * The participants with a bound answer, by index of arrival, encoded in large arrays. Ranking a large room from scattered
+ * objects is limited by cache misses; these and the primitive columns stay in the cache (journal/large-rooms.md).
  */
 final class AnswerBuffer {
     private static final int RADIX_BITS = 10;
@@ -25,23 +25,48 @@ final class AnswerBuffer {
     /** Stands for the reaction time of a refused answer. It exceeds every answer window. */
     static final int REFUSED = (1 << KEY_BITS) - 1;
 
-    /** For each answer, its part of the digest's input without the flags, and then the participant. */
-    private final BinaryWriter encoded = new BinaryWriter();
+    private static final int CHUNK_ANSWER_COUNT = 1024;
 
-    private final Map<String, Integer> indexesByPlayer = new HashMap<>();
+    /** For each answer, its part of the digest's input without the flags, and then the participant. Copies share the full chunks. */
+    private final List<BinaryWriter> chunks = new ArrayList<>();
+
     private final BitSet incorrect = new BitSet();
     private final BitSet unverified = new BitSet();
-    /** Holds each distinct choice once, so that reading {@link #choices} misses no cache. */
-    private final Map<String, String> distinctChoices = new HashMap<>();
+    /** Holds each distinct choice once, so that reading {@link #choices} misses no cache. Copies share it. */
+    private Map<String, String> distinctChoices = new HashMap<>();
 
-    private final List<@Nullable String> choices = new ArrayList<>();
+    private int count;
+    private @Nullable String[] choices = new String[16];
     private int[] offsets = new int[16];
     private int[] reactionsMicros = new int[16];
     private int[] unexplainedMicros = new int[16];
 
+    AnswerBuffer copy() {
+        AnswerBuffer copy = new AnswerBuffer();
+        copy.chunks.addAll(chunks);
+        if (count % CHUNK_ANSWER_COUNT > 0) {
+            copy.chunks.add(
+                    new BinaryWriter().appendBytes(copy.chunks.removeLast().toByteArray()));
+        }
+        copy.incorrect.or(incorrect);
+        copy.unverified.or(unverified);
+        copy.distinctChoices = distinctChoices;
+        copy.count = count;
+        copy.choices = choices.clone();
+        copy.offsets = offsets.clone();
+        copy.reactionsMicros = reactionsMicros.clone();
+        copy.unexplainedMicros = unexplainedMicros.clone();
+        return copy;
+    }
+
     void addParticipant(Participant participant, JudgedAnswer judged, @Nullable Boolean correct) {
-        int index = getCount();
+        int index = count++;
+        if (index % CHUNK_ANSWER_COUNT == 0) {
+            chunks.add(new BinaryWriter());
+        }
+        BinaryWriter encoded = chunks.getLast();
         if (index == offsets.length) {
+            choices = Arrays.copyOf(choices, 2 * index);
             offsets = Arrays.copyOf(offsets, 2 * index);
             reactionsMicros = Arrays.copyOf(reactionsMicros, 2 * index);
             unexplainedMicros = Arrays.copyOf(unexplainedMicros, 2 * index);
@@ -59,21 +84,15 @@ final class AnswerBuffer {
                 0,
                 Integer.MAX_VALUE);
         String choice = judged.answer().choice();
-        choices.add(choice == null ? null : distinctChoices.computeIfAbsent(choice, key -> key));
+        choices[index] = choice == null ? null : distinctChoices.computeIfAbsent(choice, key -> key);
         incorrect.set(index, Boolean.FALSE.equals(correct));
         unverified.set(index, evidence.maxRoundTripMicros() == Durations.UNKNOWN);
-        indexesByPlayer.put(participant.playerId(), index);
         encoded.writeBytes(DigestInput.encodeEntry(participant.playerId(), judged.answer(), correct))
                 .writeValue(participant);
     }
 
     int getCount() {
-        return indexesByPlayer.size();
-    }
-
-    /** Returns -1 if the player has no answer. */
-    int findIndex(String playerId) {
-        return indexesByPlayer.getOrDefault(playerId, -1);
+        return count;
     }
 
     int getReactionMicros(int index) {
@@ -86,7 +105,7 @@ final class AnswerBuffer {
 
     @Nullable
     String getChoice(int index) {
-        return choices.get(index);
+        return choices[index];
     }
 
     boolean isIncorrect(int index) {
@@ -94,12 +113,12 @@ final class AnswerBuffer {
     }
 
     void updateDigest(MessageDigest digest, int index, boolean unexplainedDelay) {
-        digest.update(encoded.createReader(offsets[index]).readBytes());
+        digest.update(createReader(index).readBytes());
         digest.update(DigestInput.getEncodedFlags(unexplainedDelay, unverified.get(index)));
     }
 
     Participant readParticipant(int index) {
-        BinaryReader reader = encoded.createReader(offsets[index]);
+        BinaryReader reader = createReader(index);
         reader.readBytes();
         return Participant.read(reader);
     }
@@ -124,6 +143,10 @@ final class AnswerBuffer {
             indexes = sorted;
         }
         return indexes;
+    }
+
+    private BinaryReader createReader(int index) {
+        return chunks.get(index / CHUNK_ANSWER_COUNT).createReader(offsets[index]);
     }
 
     private int getDigit(int index, int shift) {

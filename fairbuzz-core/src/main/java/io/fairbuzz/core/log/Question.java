@@ -7,10 +7,11 @@ import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.QuestionSettings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -22,42 +23,66 @@ public final class Question implements Encodable {
     private final int number;
     private final QuestionSettings settings;
     private final @Nullable Set<String> correctChoices;
-    private final Map<String, Participant> unanswered;
-    private final AnswerBuffer answered = new AnswerBuffer();
+    /**
+     * Each player's index in {@link #unanswered} and {@link #answerIndexes}. Copies share this map, to which entries are
+     * only added, so a slot may be empty or lie beyond those arrays.
+     */
+    private final Map<String, Integer> slotsByPlayer;
+
+    private final AnswerBuffer answered;
 
     /** In buzzer mode, the fastest qualifying reactions, slowest first. */
     private final PriorityQueue<Long> fastestReactions = new PriorityQueue<>(Comparator.reverseOrder());
 
+    private Set<String> excludedPlayers;
+
     /** The seats at the opening, until {@link #indexSeats} has made all of them participants. */
     private List<Seat> openingSeats;
 
-    private Set<String> excludedPlayers = Set.of();
+    private @Nullable Participant[] unanswered;
+    /** The index in {@link #answered} plus 1, or 0. */
+    private int[] answerIndexes;
+
     private int indexedSeatCount;
     private int undecidedCount;
     private long cutoffMicros;
 
-    private Question(
-            int number,
-            QuestionSettings settings,
-            Collection<Participant> initialParticipants,
-            List<Seat> openingSeats) {
-        this.openingSeats = openingSeats;
+    private Question(int number, QuestionSettings settings, List<Seat> openingSeats, int expectedCount) {
         this.number = number;
         this.settings = settings;
         this.correctChoices = settings.correctChoices() == null ? null : new HashSet<>(settings.correctChoices());
-        this.unanswered = LinkedHashMap.newLinkedHashMap(initialParticipants.size() + openingSeats.size());
+        this.excludedPlayers = new HashSet<>(settings.excludedPlayers());
+        this.slotsByPlayer = HashMap.newHashMap(expectedCount);
+        this.answered = new AnswerBuffer();
+        this.openingSeats = openingSeats;
+        this.unanswered = new Participant[expectedCount];
+        this.answerIndexes = new int[expectedCount];
         this.cutoffMicros = settings.answerWindowMicros();
-        initialParticipants.forEach(this::putParticipant);
+    }
+
+    private Question(Question source) {
+        this.number = source.number;
+        this.settings = source.settings;
+        this.correctChoices = source.correctChoices;
+        this.excludedPlayers = source.excludedPlayers;
+        this.slotsByPlayer = source.slotsByPlayer;
+        this.answered = source.answered.copy();
+        this.fastestReactions.addAll(source.fastestReactions);
+        this.openingSeats = source.openingSeats;
+        this.unanswered = source.unanswered.clone();
+        this.answerIndexes = source.answerIndexes.clone();
+        this.indexedSeatCount = source.indexedSeatCount;
+        this.undecidedCount = source.undecidedCount;
+        this.cutoffMicros = source.cutoffMicros;
     }
 
     public static Question open(int number, QuestionSettings settings, Collection<Seat> seats) {
-        return new Question(number, settings, List.of(), new ArrayList<>(seats));
+        return new Question(number, settings, new ArrayList<>(seats), seats.size());
     }
 
+    /** Copies only flat arrays. Another thread may call {@link #write} on the result, and nothing else. */
     public Question copy() {
-        return indexedSeatCount == 0 && !openingSeats.isEmpty()
-                ? new Question(number, settings, List.of(), openingSeats)
-                : new Question(number, settings, listParticipants(), List.of());
+        return new Question(this);
     }
 
     /**
@@ -68,19 +93,8 @@ public final class Question implements Encodable {
         if (openingSeats.isEmpty()) {
             return true;
         }
-        if (indexedSeatCount == 0) {
-            excludedPlayers = new HashSet<>(settings.excludedPlayers());
-        }
         for (int count = 0; count < maxSeatCount && indexedSeatCount < openingSeats.size(); count++) {
-            Seat seat = openingSeats.get(indexedSeatCount++);
-            putParticipant(new Participant(
-                    seat.playerId(),
-                    true,
-                    seat.sessionHash(),
-                    !excludedPlayers.contains(seat.playerId()),
-                    false,
-                    false,
-                    null));
+            putParticipant(createParticipant(openingSeats.get(indexedSeatCount++)));
         }
         if (indexedSeatCount == openingSeats.size()) {
             openingSeats = List.of();
@@ -104,7 +118,7 @@ public final class Question implements Encodable {
 
     /** Returns false, and changes nothing, unless the player is undecided. */
     public boolean bindPass(String playerId) {
-        Participant participant = getUnanswered().get(playerId);
+        Participant participant = findUnanswered(playerId);
         if (participant == null || !participant.isUndecided()) {
             return false;
         }
@@ -114,7 +128,7 @@ public final class Question implements Encodable {
 
     /** Returns whether the player is undecided and the value has changed. */
     public boolean setPromptWithheld(String playerId, boolean withheld) {
-        Participant participant = getUnanswered().get(playerId);
+        Participant participant = findUnanswered(playerId);
         if (participant == null || !participant.isUndecided() || participant.promptWithheld() == withheld) {
             return false;
         }
@@ -123,7 +137,7 @@ public final class Question implements Encodable {
     }
 
     public boolean isUndecided(String playerId) {
-        Participant participant = getUnanswered().get(playerId);
+        Participant participant = findUnanswered(playerId);
         return participant != null && participant.isUndecided();
     }
 
@@ -134,9 +148,11 @@ public final class Question implements Encodable {
     }
 
     public @Nullable Participant findParticipant(String playerId) {
-        Participant participant = getUnanswered().get(playerId);
-        int index = participant == null ? answered.findIndex(playerId) : -1;
-        return index < 0 ? participant : answered.readParticipant(index);
+        int slot = findSlot(playerId);
+        if (slot < 0) {
+            return null;
+        }
+        return answerIndexes[slot] == 0 ? unanswered[slot] : answered.readParticipant(answerIndexes[slot] - 1);
     }
 
     public int getNumber() {
@@ -165,13 +181,40 @@ public final class Question implements Encodable {
         return answered;
     }
 
-    List<Participant> listUnanswered() {
-        return List.copyOf(getUnanswered().values());
+    /** Returns the index in {@link #getAnswers}, or -1 if the player has no answer. */
+    int findAnswerIndex(String playerId) {
+        int slot = findSlot(playerId);
+        return slot < 0 ? -1 : answerIndexes[slot] - 1;
     }
 
-    private Map<String, Participant> getUnanswered() {
+    List<Participant> listUnanswered() {
+        List<Participant> participants = new ArrayList<>();
+        for (Participant participant : unanswered) {
+            if (participant != null) {
+                participants.add(participant);
+            }
+        }
+        for (int index = indexedSeatCount; index < openingSeats.size(); index++) {
+            participants.add(createParticipant(openingSeats.get(index)));
+        }
+        return participants;
+    }
+
+    private Participant createParticipant(Seat seat) {
+        boolean eligible = !excludedPlayers.contains(seat.playerId());
+        return new Participant(seat.playerId(), true, seat.sessionHash(), eligible, false, false, null);
+    }
+
+    /** Returns -1 unless this copy's arrays have a slot for the player. */
+    private int findSlot(String playerId) {
         indexSeats(Integer.MAX_VALUE);
-        return unanswered;
+        Integer slot = slotsByPlayer.get(playerId);
+        return slot == null || slot >= unanswered.length ? -1 : slot;
+    }
+
+    private @Nullable Participant findUnanswered(String playerId) {
+        int slot = findSlot(playerId);
+        return slot < 0 ? null : unanswered[slot];
     }
 
     private List<Participant> listParticipants() {
@@ -179,13 +222,17 @@ public final class Question implements Encodable {
         for (int index = 0; index < answered.getCount(); index++) {
             participants.add(answered.readParticipant(index));
         }
-        participants.addAll(getUnanswered().values());
+        participants.addAll(listUnanswered());
         return participants;
     }
 
     static Question read(BinaryReader reader) {
-        return new Question(
-                reader.readInt(), QuestionSettings.read(reader), reader.readList(Participant::read), List.of());
+        int number = reader.readInt();
+        QuestionSettings settings = QuestionSettings.read(reader);
+        List<Participant> participants = reader.readList(Participant::read);
+        Question question = new Question(number, settings, List.of(), participants.size());
+        participants.forEach(question::putParticipant);
+        return question;
     }
 
     @Override
@@ -196,15 +243,22 @@ public final class Question implements Encodable {
     /** Requires that the replaced participant, if any, has no answer. */
     private void putParticipant(Participant participant) {
         JudgedAnswer judged = participant.judged();
-        Participant replaced = judged == null
-                ? unanswered.put(participant.playerId(), participant)
-                : unanswered.remove(participant.playerId());
+        int newSlot = slotsByPlayer.size();
+        Integer existingSlot = slotsByPlayer.putIfAbsent(participant.playerId(), newSlot);
+        int slot = existingSlot == null ? newSlot : existingSlot;
+        if (slot >= unanswered.length) {
+            unanswered = Arrays.copyOf(unanswered, 2 * slot + 1);
+            answerIndexes = Arrays.copyOf(answerIndexes, unanswered.length);
+        }
+        Participant replaced = unanswered[slot];
+        unanswered[slot] = judged == null ? participant : null;
         undecidedCount += (participant.isUndecided() ? 1 : 0) - (replaced != null && replaced.isUndecided() ? 1 : 0);
         if (judged == null) {
             return;
         }
         Boolean correct = checkChoice(judged.answer());
         answered.addParticipant(participant, judged, correct);
+        answerIndexes[slot] = answered.getCount();
         QuestionSettings.CloseAfter closeAfter = settings.closeAfter();
         if (closeAfter != null && judged.refusal() == null && !Boolean.FALSE.equals(correct)) {
             fastestReactions.add(judged.answer().reactionMicros());

@@ -33,6 +33,8 @@ public final class Ranking implements QuestionResults {
     private final SharedRuling shared;
 
     Ranking(Question question, int[] order, BitSet flagged, RulingSummary summary) {
+        // Other threads read a ranking, so its question must have no work left.
+        question.indexSeats(Integer.MAX_VALUE);
         this.flagged = flagged;
         this.question = question;
         this.answers = question.getAnswers();
@@ -79,7 +81,7 @@ public final class Ranking implements QuestionResults {
     /** Returns null unless the player is a participant. {@code answerIndex}, the number of answers that were
      * bound before this player's, saves a lookup; -1 means unknown. */
     public @Nullable PlayerOutcome findOutcome(String playerId, int answerIndex) {
-        int index = answerIndex >= 0 ? answerIndex : answers.findIndex(playerId);
+        int index = answerIndex >= 0 ? answerIndex : question.findAnswerIndex(playerId);
         if (index >= 0 && ranks[index] > 0) {
             Boolean correct = question.getSettings().correctChoices() == null ? null : !answers.isIncorrect(index);
             return new PlayerOutcome(
@@ -97,7 +99,7 @@ public final class Ranking implements QuestionResults {
 
     @Override
     public @Nullable PlayerResult findResult(String playerId) {
-        int index = answers.findIndex(playerId);
+        int index = question.findAnswerIndex(playerId);
         Participant participant = question.findParticipant(playerId);
         return participant == null ? null : createResult(participant, index);
     }

@@ -6,17 +6,18 @@ import io.fairbuzz.core.archive.RoomHeader;
 import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.archive.RoomStore;
 import io.fairbuzz.core.codec.BinaryReader;
-import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.RoomSettings;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state of a room. Only {@link ShardState} changes it. */
-public final class Room implements Encodable {
+public final class Room {
     final Map<String, Seat> seats = new LinkedHashMap<>();
     RoomHeader header;
 
@@ -92,8 +93,10 @@ public final class Room implements Encodable {
         return room;
     }
 
-    @Override
-    public void write(BinaryWriter writer) {
-        writer.writeString(id).writeList(seats.values()).writeOptional(openQuestion);
+    /** Returns the present state, which any thread may encode. */
+    Encodable captureState() {
+        List<Seat> capturedSeats = new ArrayList<>(seats.values());
+        Question capturedQuestion = openQuestion == null ? null : openQuestion.copy();
+        return writer -> writer.writeString(id).writeList(capturedSeats).writeOptional(capturedQuestion);
     }
 }

@@ -6,6 +6,7 @@ import io.fairbuzz.core.archive.RoomHeader;
 import io.fairbuzz.core.archive.RosterStore;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RulingSummary;
 import java.util.Collection;
@@ -56,7 +57,15 @@ public final class ShardState {
 
     /** Writes the heap state to the store, which is then a complete snapshot. */
     public void saveLiveState() {
-        archive.putLiveState(writer -> writer.writeNumber(feed.getLength()).writeList(liveRooms.values()));
+        captureSnapshot().completeStore();
+    }
+
+    /** Returns what the store now lacks to be a complete snapshot. It copies references, and encodes nothing. */
+    public Archive.Snapshot captureSnapshot() {
+        long feedLength = feed.getLength();
+        List<Encodable> rooms =
+                liveRooms.values().stream().map(Room::captureState).toList();
+        return archive.captureSnapshot(writer -> writer.writeNumber(feedLength).writeList(rooms));
     }
 
     /** Applies a committed record and returns whether it took effect. */

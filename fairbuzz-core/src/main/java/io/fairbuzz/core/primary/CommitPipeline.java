@@ -27,6 +27,9 @@ final class CommitPipeline {
     /** An entry is proposed at once when it reaches this size, which a replica applies in a few milliseconds. */
     private static final int FULL_ENTRY_BYTES = 64 * 1024;
 
+    /** The same for joins, whose records are small, but each read and write the store. */
+    private static final int FULL_ENTRY_JOIN_COUNT = 256;
+
     /** With this many uncommitted entries, the primary refuses host requests. */
     private static final int OVERLOAD_ENTRY_COUNT = 256;
 
@@ -48,6 +51,7 @@ final class CommitPipeline {
 
     private @Nullable BinaryWriter openEntry;
     private long openEntryDueAt;
+    private int openEntryJoinCount;
     private long nextPacedEntryAt = Long.MIN_VALUE;
     private long proposedCount;
     private long appliedCount;
@@ -102,9 +106,12 @@ final class CommitPipeline {
         openEntryDueAt = Long.MIN_VALUE;
     }
 
-    /** Like {@link #expediteCommit}, unless entries already follow each other faster than the paced interval. */
+    /** Call for each join. Like {@link #expediteCommit}, unless entries already follow each other faster than the paced interval. */
     void requestPacedCommit() {
         openEntryDueAt = Math.min(openEntryDueAt, nextPacedEntryAt);
+        if (openEntry != null && ++openEntryJoinCount == FULL_ENTRY_JOIN_COUNT) {
+            appendEntry(openEntry);
+        }
     }
 
     /** Proposes the open entry if it is due. Returns the time of the next call, unless a commit comes first. */
@@ -142,6 +149,7 @@ final class CommitPipeline {
 
     private void appendEntry(BinaryWriter entry) {
         openEntry = null;
+        openEntryJoinCount = 0;
         long now = environment.readClock();
         nextPacedEntryAt = Math.clamp(nextPacedEntryAt, now - PACED_BURST_COUNT * PACED_INTERVAL_MICROS, now)
                 + PACED_INTERVAL_MICROS;

@@ -48,7 +48,7 @@ final class Primary {
             if (question != null) {
                 room.startRound(question, ages.getAge(committed.getId(), checkedAt));
             }
-            room.recoverSeats(committed.getSeats(), checkedAt);
+            room.recoverSeats(committed, checkedAt);
         }
     }
 

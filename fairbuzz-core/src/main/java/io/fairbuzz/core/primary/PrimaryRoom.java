@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Ranking;
+import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.DisconnectReason;
@@ -15,7 +16,6 @@ import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.TimerQueue;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
@@ -50,6 +50,9 @@ final class PrimaryRoom {
     /** The last prompt or ruling, until it is sent to everybody. */
     private @Nullable FanOut<?> fanOut;
 
+    /** Null once the roster has every inherited seat. Until then, no question opens or closes by itself. */
+    private @Nullable SeatRecovery recovery;
+
     /** {@code onIdle} runs when the room has neither a member nor an open question. */
     PrimaryRoom(
             Roster roster,
@@ -74,13 +77,20 @@ final class PrimaryRoom {
     }
 
     /** Takes over the seats from an earlier primary, after {@link #startRound} for any open question. */
-    void recoverSeats(Collection<Seat> seats, long now) {
-        for (Seat seat : seats) {
+    void recoverSeats(Room committed, long now) {
+        SeatRecovery started = new SeatRecovery(committed, seat -> {
             Player player = roster.recoverSeat(seat, now);
             if (driver != null && driver.round.getAge().measured()) {
                 driver.updatePromptWithheld(player);
             }
-        }
+        });
+        recovery = started;
+        // The shard's monitor must know at once whether anybody was present.
+        committed.getSeats().stream()
+                .filter(seat -> !seat.away())
+                .findFirst()
+                .ifPresent(seat -> started.recoverSeat(seat.playerId()));
+        continueRecovery(environment.getStepPlayerCount());
     }
 
     void startRound(Question committed, QuestionAge age) {
@@ -115,11 +125,13 @@ final class PrimaryRoom {
 
     /** Closes the player's connections with {@code reason} and releases the seat. The player is no longer awaited. */
     void removePlayer(String playerId, DisconnectReason reason) {
+        recoverSeat(playerId);
         roster.findMembers(playerId).forEach(member -> roster.removePlayer(member, reason));
     }
 
     /** Like {@link #removePlayer}, for one step's worth of players and spectators. Returns whether any remain. */
     boolean removeSomeMembers(DisconnectReason reason) {
+        continueRecovery(Integer.MAX_VALUE);
         roster.listMembers().stream()
                 .limit(environment.getStepPlayerCount())
                 .forEach(member -> roster.removePlayer(member, reason));
@@ -129,6 +141,7 @@ final class PrimaryRoom {
     /** Returns the player of the new connection, or null after refusing it. */
     @Nullable
     Player joinPlayer(Attachment attachment, GatewayMessage.Join join, @Nullable Seat committedSeat, long now) {
+        recoverSeat(join.identity().playerId());
         Player seated = join.identity().spectator()
                 ? null
                 : roster.findPlayer(join.identity().playerId());
@@ -243,6 +256,9 @@ final class PrimaryRoom {
             PendingWelcome welcome = pendingWelcomes.remove();
             sendWelcome(welcome.player(), welcome.attachment());
         }
+        if (!continueRecovery(stepCount)) {
+            return;
+        }
         if (fanOut == null) {
             sendDeferredMessages();
         }
@@ -266,6 +282,23 @@ final class PrimaryRoom {
                 timeLimitTimer.scheduleNoLaterThan(now + driver.getRemainingMicros());
             }
         }
+    }
+
+    private void recoverSeat(String playerId) {
+        if (recovery != null) {
+            recovery.recoverSeat(playerId);
+        }
+    }
+
+    /** Returns whether the roster has every inherited seat. */
+    private boolean continueRecovery(int maxSeatCount) {
+        if (recovery != null && recovery.runStep(maxSeatCount)) {
+            recovery = null;
+            deactivateIfIdle();
+        } else if (recovery != null) {
+            stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
+        }
+        return recovery == null;
     }
 
     /** Sends what must not overtake a ruling. Requires that no fan-out is running. */
@@ -307,8 +340,9 @@ final class PrimaryRoom {
         }
     }
 
-    /** Only a voided question can end during a fan-out. */
+    /** Only a voided question can end during a fan-out or a recovery. */
     private void endRound(Ranking ranking, QuestionSettings settings) {
+        continueRecovery(Integer.MAX_VALUE);
         if (fanOut != null) {
             fanOut.runStep(Integer.MAX_VALUE);
         }
@@ -330,7 +364,7 @@ final class PrimaryRoom {
     }
 
     private void deactivateIfIdle() {
-        if (driver == null && roster.isEmpty()) {
+        if (driver == null && recovery == null && roster.isEmpty()) {
             onIdle.run();
         }
     }

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -33,7 +34,11 @@ class ShardStateTest {
     static final CloseEvidence CLOSE = new CloseEvidence(CloseEvidence.Reason.DEADLINE, 1, 1, 0, false);
 
     static ShardState openQuestion(int playerCount) {
-        var state = new ShardState(new Archive(new MemoryStore()));
+        return openQuestion(new MemoryStore(), playerCount);
+    }
+
+    static ShardState openQuestion(MemoryStore store, int playerCount) {
+        var state = new ShardState(new Archive(store));
         state.applyRecord(new LogRecord.CreateRoom(ROOM, new RoomSettings(1, 2)));
         for (int index = 0; index < playerCount; index++) {
             state.applyRecord(new LogRecord.SeatPlayer(ROOM, "p" + index, index));
@@ -65,6 +70,41 @@ class ShardStateTest {
                         Ranking.FORMAT)))
                 .isTrue();
         return ranking;
+    }
+
+    @Test
+    void capturedSnapshotIgnoresLaterRecords() {
+        var state = openQuestion(3000);
+        IntStream.range(0, 1500).forEach(index -> state.applyRecord(createAnswer(index, index % 40, "a")));
+        var snapshot = state.captureSnapshot();
+        var laterAnswers = IntStream.range(1500, 3001)
+                .mapToObj(index -> createAnswer(index, index % 30, "a"))
+                .toList();
+        laterAnswers.forEach(state::applyRecord);
+        state.applyRecord(new LogRecord.UnseatPlayer(ROOM, "p1"));
+        snapshot.completeStore();
+
+        var restored = new ShardState(state.getArchive());
+        assertThat(restored.getSeatCount()).isEqualTo(3000);
+        assertThat(restored.findOpenQuestion(ROOM, 1).getAnswerCount()).isEqualTo(1500);
+        laterAnswers.forEach(restored::applyRecord);
+        assertThat(closeQuestion(restored).getResults())
+                .isEqualTo(closeQuestion(state).getResults());
+    }
+
+    @Test
+    void capturedSnapshotHoldsTheResultsThatWereStoredAfterIt() {
+        var store = new MemoryStore();
+        var state = openQuestion(store, 3000);
+        IntStream.range(0, 3000).forEach(index -> state.applyRecord(createAnswer(index, index % 40, "a")));
+        var expected = closeQuestion(state).getResults();
+        var snapshot = state.captureSnapshot();
+        var frozenStore = store.copy();
+        assertThat(state.getArchive().continueWrites()).isTrue();
+        snapshot.completeStore(frozenStore::put);
+
+        var archive = new Archive(frozenStore);
+        assertThat(archive.readResults(archive.findRuling(ROOM, 1), 0, 3000)).isEqualTo(expected);
     }
 
     @Property(tries = 40, seed = "1")

@@ -48,6 +48,25 @@ class StepTest {
     }
 
     @Test
+    void newPrimaryAwaitsASeatThatItHasNotRecoveredYet() {
+        shard.advanceMillis(500);
+        players.forEach(player -> player.sendAnswer(300));
+        var last = shard.joinPlayer(shard.gatewayB, "last");
+        shard.advanceMillis(1000);
+        shard.openQuestion(2, 5000);
+        shard.advanceMillis(600);
+        players.forEach(player -> player.sendAnswer(300));
+        shard.advanceMillis(200);
+        shard.gatewayB.partitioned = true;
+        last.sendAnswer(200);
+        shard.failOver();
+        shard.advanceMillis(800);
+        shard.gatewayB.partitioned = false;
+        shard.advanceMillis(2000);
+        assertThat(last.frames).endsWith("ruling 2 winner=last RANKED");
+    }
+
+    @Test
     void nextPromptFollowsAnUnfinishedRuling() {
         shard.advanceMillis(200);
         players.forEach(player -> player.session.onPass(1, shard.now, shard.now));

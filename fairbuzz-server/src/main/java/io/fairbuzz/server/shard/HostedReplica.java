@@ -132,16 +132,7 @@ final class HostedReplica implements ReplicatedStateMachine, ReplicaEnvironment,
 
     @Override
     public CompletableFuture<Void> saveSnapshot(Path directory) {
-        return CompletableFuture.runAsync(
-                        () -> {
-                            replica.getState().saveLiveState();
-                            store.freezeDatabase();
-                        },
-                        thread)
-                .thenRunAsync(
-                        () -> store.saveCheckpoint(directory),
-                        Thread.ofPlatform().name("snapshot-" + shard).daemon()::start)
-                .whenCompleteAsync((_, _) -> store.unfreezeDatabase(), thread);
+        return ShardSnapshots.saveSnapshot(shard, () -> replica.getState(), store, thread, directory);
     }
 
     @Override

@@ -161,11 +161,19 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         });
     }
 
-    /** Ends {@link #freezeDatabase}. For the writing thread. */
-    public void unfreezeDatabase() {
+    /** Adds a value to the frozen contents. For any thread. */
+    public void putFrozenValue(byte[] key, byte[] value) {
+        writeToDatabase(key, value);
+    }
+
+    /** Ends {@link #freezeDatabase}, stores up to {@code maxWriteCount} deferred writes, and returns whether none remains. For the writing thread. */
+    public boolean unfreezeDatabase(int maxWriteCount) {
         frozen = false;
-        deferredWrites.forEach(this::put);
-        deferredWrites.clear();
+        for (int count = 0; count < maxWriteCount && !deferredWrites.isEmpty(); count++) {
+            Map.Entry<byte[], byte[]> write = deferredWrites.firstEntry();
+            put(write.getKey(), write.getValue());
+        }
+        return deferredWrites.isEmpty();
     }
 
     @Override
@@ -183,6 +191,11 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
             deferredWrites.put(key, value);
             return;
         }
+        writeToDatabase(key, value);
+        deferredWrites.remove(key);
+    }
+
+    private void writeToDatabase(byte[] key, byte[] value) {
         runOperation(() -> {
             if (value == DELETED) {
                 database.delete(WITHOUT_LOG, key);
@@ -219,7 +232,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         while (reachedEnd && !pending.isEmpty() && visitEntry.test(pending.pollFirstEntry())) {}
     }
 
-    /** Deletes the keys in {@code range} that were written before the last {@link #unfreezeDatabase}. For any thread. */
+    /** Deletes the keys in {@code range} that were written before {@link #unfreezeDatabase} last returned true. For any thread. */
     public void deleteRange(KeyRange range) {
         // Range tombstones would slow every read until they are compacted.
         iterateRange(range, iterator -> {

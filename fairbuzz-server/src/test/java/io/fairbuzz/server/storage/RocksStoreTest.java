@@ -39,8 +39,11 @@ class RocksStoreTest {
             store.delete(toBytes(200));
             assertThat(store.get(toBytes(200))).isNull();
             assertThat(scanValues(store)).containsExactly(11, 12, 21);
-            store.unfreezeDatabase();
-            assertThat(scanValues(store)).containsExactly(11, 12, 21);
+            assertThat(store.unfreezeDatabase(1)).isFalse();
+            store.put(toBytes(201), toBytes(22));
+            assertThat(scanValues(store)).containsExactly(11, 12, 22);
+            assertThat(store.unfreezeDatabase(2)).isTrue();
+            assertThat(scanValues(store)).containsExactly(11, 12, 22);
 
             store.loadCheckpoint(Directories.listFiles(checkpoint));
             assertThat(scanValues(store)).containsExactly(10, 20);
