@@ -35,5 +35,6 @@ Playwright drives an unpatched Firefox over WebDriver BiDi, with gaps:
 
 - The evidence dialog said "A server failed or paused" whenever `failover` or `pause_ms` was set. It appeared for a cheating
   player in a test without any fault, and read as an excuse. It now states only how long the deadline was stopped.
-- The frozen-tab test had one player. A node that hears nobody now suspects its own outage, and that room waited 25 s
-  (three runs). The test now has a second, responsive player, and keeps its limit of 4 s.
+- The frozen-tab test had one player, and that room waited 25 s (three runs). That was a server bug, since fixed. The limit
+  of 4 s holds only while the clock runs, so the test now has a second, responsive player. That alone still gave 4.1 s
+  and 7.3 s in 2 of 10 runs: the previous test's closed pages had stopped the shard's clock. It now waits 8 s first.

@@ -123,6 +123,7 @@ test('a frozen tab does not delay the room past its deadline, and catches up', a
   const bo = await joinPlayer('bo');
   const tab = await UnmanagedTab.open(browser, await room.createJoinUrl('ada'));
   await expect.poll(() => tab.getText('connection')).toBe('Connected');
+  await sleep(8000); // After a period without clients, the shard's clock stays stopped for up to 7 s.
   await tab.hide();
   await tab.setLifecycleState('frozen');
   await room.openQuestion({ answer_window_ms: 1000 });
