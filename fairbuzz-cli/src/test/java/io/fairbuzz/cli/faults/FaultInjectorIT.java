@@ -49,7 +49,13 @@ class FaultInjectorIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"PAUSE, 200, false", "PAUSE, 3000, true", "PARTITION, 3000, true", "KILL, 0, true", "KILL_ALL, 0, true"
+    @CsvSource({
+        "PAUSE, 200, false",
+        "PAUSE, 3000, true",
+        "PARTITION, 3000, true",
+        "KILL, 0, true",
+        "STOP, 0, true",
+        "KILL_ALL, 0, true"
     })
     void causesAnElectionUnlessItIsAShortPause(Action action, int durationMs, boolean expectedElection)
             throws Exception {

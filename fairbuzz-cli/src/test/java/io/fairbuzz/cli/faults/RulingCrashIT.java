@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Kills the primary at each step between the last answer and the last ruling frame. */
 class RulingCrashIT extends FaultFixture {
-    private static final String ROUND_CLASS = "io.fairbuzz.core.primary.Round";
+    private static final String PRIMARY_PACKAGE = "io.fairbuzz.core.primary.";
 
     private SimulatedRoom room;
     private NodeProcess primary;
@@ -37,7 +37,7 @@ class RulingCrashIT extends FaultFixture {
 
     @Test
     void survivesCrashBeforeTheAppend() throws Exception {
-        isolatePrimaryAt("proposeRuling");
+        isolatePrimaryAt("RoundDriver", "proposeRuling");
 
         assertThat(question.histories()).noneMatch(PlayerHistory::hasRuling);
         killPrimaryAndCheckRuling();
@@ -48,7 +48,7 @@ class RulingCrashIT extends FaultFixture {
         // Resolved in advance, because the isolated leader steps down after 1.5 s.
         BreakpointRequest afterSync =
                 debugger.createBreakpoint("io.fairbuzz.server.replication.LogSegment", "addRecord");
-        EventSet proposal = isolatePrimaryAt("proposeRuling");
+        EventSet proposal = isolatePrimaryAt("RoundDriver", "proposeRuling");
         afterSync.enable();
         proposal.resume();
         debugger.awaitBreakpoint().resume();
@@ -62,7 +62,7 @@ class RulingCrashIT extends FaultFixture {
 
     @Test
     void survivesCrashWithTheRulingCommittedButUnsent() throws Exception {
-        isolatePrimaryAt("sendRulings");
+        isolatePrimaryAt("ClosedQuestions", "publishRuling");
 
         assertThat(question.histories()).noneMatch(PlayerHistory::hasRuling);
         killPrimaryAndCheckRuling();
@@ -70,16 +70,16 @@ class RulingCrashIT extends FaultFixture {
 
     @Test
     void survivesCrashWithTheRulingSentToSomePlayers() throws Exception {
-        isolatePrimaryAt("sendRulings").resume();
+        isolatePrimaryAt("ClosedQuestions", "publishRuling").resume();
         Polling.waitUntil(() -> question.histories().stream().anyMatch(PlayerHistory::hasRuling), "a ruling", TIMEOUT);
 
         assertThat(question.histories()).anyMatch(history -> !history.hasRuling());
         killPrimaryAndCheckRuling();
     }
 
-    /** Plays a question until the primary enters the method of {@link #ROUND_CLASS}, then blocks its peer traffic. */
-    private EventSet isolatePrimaryAt(String methodName) throws Exception {
-        debugger.createBreakpoint(ROUND_CLASS, methodName).enable();
+    /** Plays a question until the primary enters {@code methodName}, then blocks its peer traffic. */
+    private EventSet isolatePrimaryAt(String className, String methodName) throws Exception {
+        debugger.createBreakpoint(PRIMARY_PACKAGE + className, methodName).enable();
         question = openQuestion(room);
         EventSet breakpoint = debugger.awaitBreakpoint();
         network.isolateNode(primary);
