@@ -32,8 +32,8 @@ class OverloadIT {
         assertThat(exitCode).as("%s", report.path("examples")).isZero();
         assertThat(report.path("rulings").asInt()).isEqualTo(240 * 5);
         assertThat(report.path("eligible_answers").asInt()).isGreaterThan(65_000);
-        assertThat(report.at("/receipt_lag_ms/p99").asDouble())
-                .as("the p99 receipt lag, which shows that the nodes were overloaded")
+        assertThat(report.at("/prompt_lag_ms/p99").asDouble())
+                .as("the p99 prompt lag, which shows that the nodes were overloaded")
                 .isGreaterThan(1000);
     }
 }
