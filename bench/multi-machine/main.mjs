@@ -13,7 +13,7 @@ const USAGE = `usage:
     --processes N            server processes on each machine (default: 1 for Fairbuzz, otherwise 2)
     --workers N              load workers on each generator machine (default 1)
     --rounds N               replaces the workload's number of rounds
-    --kill ROUND:OFFSET_MS   sends SIGKILL to the nodes of the last server
+    --kill ROUND:OFFSET_MS   kills the nodes of the last server, and restarts them 10 s later
     --set KEY=VALUE          a node setting; repeatable
     --worker-option OPTION   passed to each load worker; repeatable
     --launcher PATH          the bin/fairbuzz of another checkout or release

@@ -16,6 +16,9 @@ const USAGE_WINDOW_MS = 2000;
 /** Keeps the sampling itself out of the round. */
 const SAMPLE_LEAD_MS = 50;
 
+/** A killed server returns, because the history check reads every replica. */
+const RESTART_DELAY_MS = 10_000;
+
 /**
  * @typedef {import('./plan.mjs').Plan} Plan
  * @typedef {{host: string, startSeconds: number, checkSeconds: number, outputDirectory: string, dataDirectory: string}} Run
@@ -27,7 +30,7 @@ const sleepUntil = (timeMs) => sleep(Math.max(0, timeMs - Date.now()));
 
 /** @param {string[]} command @param {string} logPath @returns {StartedProcess} */
 function startProcess(command, logPath) {
-  const log = openSync(logPath, 'w');
+  const log = openSync(logPath, 'a');
   const child = spawn(command[0], command.slice(1), {
     stdio: ['ignore', log, log],
     env: { ...process.env, NODE_ENV: 'production' },
@@ -81,24 +84,30 @@ async function runServers(plan, { host, startSeconds, checkSeconds, outputDirect
   const { address } = await lookup(host, 4);
   const processes = listProcesses(plan).filter((server) => server.host === host);
   const runDirectory = await mkdtemp(join(dataDirectory, 'data-'));
-  const servers = processes.map(({ nodeId, port }) => {
-    const nodeOptions = [
-      `--node-id=${nodeId}`,
-      `--host=${host}`,
-      `--port=${port}`,
-      `--data-dir=${runDirectory}/${nodeId}`,
-    ];
-    const command =
-      plan.system === 'fairbuzz'
-        ? [plan.launcher, 'node', `--config=${plan.directory}/config/fairbuzz.properties`, ...nodeOptions]
-        : [...BASELINE_COMMANDS[plan.system], address, String(port), String(PING_INTERVAL_MS)];
-    return startProcess(command, join(outputDirectory, `${nodeId}.log`));
-  });
+  const startServers = () =>
+    processes.map(({ nodeId, port }) => {
+      const nodeOptions = [
+        `--node-id=${nodeId}`,
+        `--host=${host}`,
+        `--port=${port}`,
+        `--data-dir=${runDirectory}/${nodeId}`,
+      ];
+      const command =
+        plan.system === 'fairbuzz'
+          ? [plan.launcher, 'node', `--config=${plan.directory}/config/fairbuzz.properties`, ...nodeOptions]
+          : [...BASELINE_COMMANDS[plan.system], address, String(port), String(PING_INTERVAL_MS)];
+      return startProcess(command, join(outputDirectory, `${nodeId}.log`));
+    });
+  let servers = startServers();
   const killServers = () => servers.forEach(({ child }) => child.kill('SIGKILL'));
   /** @type {(round: number) => number} */
   const getRoundStartMs = (round) => startSeconds * 1000 + (round - 1) * plan.workload.round_interval_ms;
   if (plan.kill && host === plan.servers.at(-1)) {
-    sleepUntil(getRoundStartMs(plan.kill.round) + plan.kill.offsetMs).then(killServers);
+    sleepUntil(getRoundStartMs(plan.kill.round) + plan.kill.offsetMs).then(async () => {
+      killServers();
+      await sleep(RESTART_DELAY_MS);
+      servers = startServers();
+    });
   }
   const usage = await measureUsage(plan, getRoundStartMs(1), servers);
   await writeFile(join(outputDirectory, `usage-${processes[0].nodeId}.json`), JSON.stringify(usage));
