@@ -57,6 +57,9 @@ final class ControlPings {
         if (arrivedLatest - arrivedEarliest + sentLatest - sentEarliest <= 2 * ARRIVAL_RESOLUTION_MICROS) {
             addSample(
                     Math.min(arrivedLatest, arrivedEarliest + ARRIVAL_RESOLUTION_MICROS) - sentLatest, arrivedEarliest);
+        } else if (isUnconfirmed() && arrivedEarliest - sentLatest > getMinSampleMicros() * 3 / 4) {
+            // Too uncertain to measure the link, but it shows that the link is still slow.
+            addSample(getMinSampleMicros(), arrivedEarliest);
         }
         return true;
     }
