@@ -64,6 +64,7 @@ class StorageScaleIT {
         final Map<String, byte[]> rooms = new HashMap<>();
         final List<StoredValue> page = new ArrayList<>();
         int pageBytes;
+        boolean creatingRooms = true;
 
         @Override
         public byte[] get(byte[] key) {
@@ -72,7 +73,7 @@ class StorageScaleIT {
 
         @Override
         public void put(byte[] key, byte[] value) {
-            if (rooms.size() < ROOMS_PER_SHARD) {
+            if (creatingRooms) {
                 rooms.put(HexFormat.of().formatHex(key), value);
             }
             page.add(new StoredValue(key, value));
@@ -87,6 +88,12 @@ class StorageScaleIT {
         @Override
         public void scan(KeyRange range, Predicate<StoredValue> visitor) {
             throw new UnsupportedOperationException();
+        }
+
+        void sendPageIfFull(AdminClient admin, int shard) {
+            if (pageBytes > 256 * 1024) {
+                sendPage(admin, shard);
+            }
         }
 
         void sendPage(AdminClient admin, int shard) {
@@ -150,13 +157,14 @@ class StorageScaleIT {
                 state.applyRecord(
                         new LogRecord.SeatPlayer(roomId, HexFormat.of().toHexDigits(random.nextLong(), 12), 1));
             }
+            store.sendPageIfFull(admin, shard);
         }
+        store.creatingRooms = false;
+        assertThat(state.getLiveRooms()).hasSize(ROOMS_PER_SHARD);
         for (int round = 1; round <= ROUND_COUNT; round++) {
             for (var room : state.getLiveRooms()) {
                 playRound(state, room.getId(), round, random);
-                if (store.pageBytes > 256 * 1024) {
-                    store.sendPage(admin, shard);
-                }
+                store.sendPageIfFull(admin, shard);
             }
         }
         store.sendPage(admin, shard);
