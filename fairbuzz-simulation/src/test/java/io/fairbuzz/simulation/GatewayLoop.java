@@ -2,6 +2,7 @@ package io.fairbuzz.simulation;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.gateway.Gateway;
+import io.fairbuzz.core.gateway.GatewayLoad;
 import io.fairbuzz.core.gateway.ShardNetwork;
 import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.stream.GatewayPacket;
@@ -89,22 +90,19 @@ final class GatewayLoop implements ShardNetwork {
         while (!packets.isEmpty()) {
             packets.remove().run();
         }
-        if (process.isOverloaded()) {
-            reportOverload();
-        } else {
+        if (!process.isOverloaded()) {
             while (gateway.sendQueuedPrompts()) {}
         }
         updateDraining();
-        long intervalMicros = gateway.tick(drainedAt, process.simulator.getTime() < busyUntil);
+        long intervalMicros = gateway.tick(drainedAt, measureLoad());
         pollStartedAt = thread.readClock();
         return intervalMicros;
     }
 
-    private void reportOverload() {
-        if (process.simulator.getTime() - process.overloadedSince > OVERLOAD_DETECTION_MICROS) {
-            gateway.reportDisturbance(thread.readClock() - pollStartedAt);
-            gateway.reportDelayedJoins();
-        }
+    private GatewayLoad measureLoad() {
+        long now = process.simulator.getTime();
+        boolean overloaded = process.isOverloaded() && now - process.overloadedSince > OVERLOAD_DETECTION_MICROS;
+        return new GatewayLoad(now < busyUntil, false, overloaded, overloaded ? thread.readClock() - pollStartedAt : 0);
     }
 
     private void updateDraining() {

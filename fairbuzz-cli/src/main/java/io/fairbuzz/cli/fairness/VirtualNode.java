@@ -3,6 +3,7 @@ package io.fairbuzz.cli.fairness;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.gateway.Gateway;
+import io.fairbuzz.core.gateway.GatewayLoad;
 import io.fairbuzz.core.gateway.ShardNetwork;
 import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.host.HostReply;
@@ -113,7 +114,7 @@ final class VirtualNode implements ShardNetwork, ReplicaEnvironment {
                 if (nextTickAt == dueAt) {
                     nextTickAt = Long.MAX_VALUE;
                     while (gateway.sendQueuedPrompts()) {}
-                    scheduleTick(Math.min(gateway.tick(dueAt, false), replica.flush()));
+                    scheduleTick(Math.min(gateway.tick(dueAt, GatewayLoad.IDLE), replica.flush()));
                 }
             });
         }

@@ -58,7 +58,6 @@ public final class Gateway {
     private long nextStreamCheckAt = Long.MIN_VALUE;
     private long delayingJoinsUntil = Long.MIN_VALUE;
     private boolean hasActiveStream;
-    private boolean packetsQueued;
     private boolean draining;
 
     /**
@@ -108,22 +107,6 @@ public final class Gateway {
         return pacer.sendQueuedPrompts();
     }
 
-    /** Call before each tick while connections are refused or queued. That stops the clocks of disconnected players. */
-    public void reportDelayedJoins() {
-        delayingJoinsUntil = serviceClock.getServiceTime() + JOIN_DELAY_REPORT_MICROS;
-    }
-
-    /** Call before each tick while this thread lacks CPU time or drops packets, as it has for the last {@code durationMicros}. */
-    public void reportDisturbance(long durationMicros) {
-        long now = serviceClock.readClock();
-        serviceClock.getPathClock().recordDisturbance(now - durationMicros, now);
-    }
-
-    /** While packets wait to be passed in, a primary's silence proves nothing, so no player is redirected for it. */
-    public void setPacketsQueued(boolean queued) {
-        packetsQueued = queued;
-    }
-
     /** While {@code draining}, every join is refused. The primary does that, so that it goes on waiting for the player. */
     public void setDraining(boolean draining) {
         this.draining = draining;
@@ -140,22 +123,27 @@ public final class Gateway {
      * call again soon after it.
      *
      * @param drainedAt every frame that reached a socket before this clock reading has been passed in; nobody expires later than it
-     * @param busy whether answers or rulings are waiting, so that pings should be postponed as far as their promise allows
      */
-    public long tick(long drainedAt, boolean busy) {
+    public long tick(long drainedAt, GatewayLoad load) {
         long now = serviceClock.readClock();
+        if (load.disturbedMicros() > 0) {
+            serviceClock.getPathClock().recordDisturbance(now - load.disturbedMicros(), now);
+        }
+        if (load.delayingJoins()) {
+            delayingJoinsUntil = serviceClock.getServiceTime() + JOIN_DELAY_REPORT_MICROS;
+        }
         clock.recordDrain(drainedAt);
-        pingSchedule.startTick(sessions.size(), busy, serviceClock.getServiceTime() < delayingJoinsUntil);
+        pingSchedule.startTick(sessions.size(), load.busy(), serviceClock.getServiceTime() < delayingJoinsUntil);
         timers.runDueTimers(now, Integer.MAX_VALUE);
         if (silenceMonitor.isComparing(drainedAt)
                 && now - pingSchedule.getLastPingAt() >= SilenceMonitor.COMPARISON_INTERVAL_MICROS) {
-            sendComparisonPings(busy ? BUSY_COMPARISON_PING_COUNT : silenceMonitor.getComparisonPingCount());
+            sendComparisonPings(load.busy() ? BUSY_COMPARISON_PING_COUNT : silenceMonitor.getComparisonPingCount());
         }
         if (now >= nextStreamCheckAt) {
             nextStreamCheckAt = now + STREAM_CHECK_INTERVAL_MICROS;
             hasActiveStream = false;
             for (ShardStream stream : streams.values()) {
-                hasActiveStream |= stream.checkTimeouts(packetsQueued);
+                hasActiveStream |= stream.checkTimeouts(load.packetsQueued());
             }
         }
         flush();

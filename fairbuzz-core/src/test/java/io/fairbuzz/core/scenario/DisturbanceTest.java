@@ -104,7 +104,7 @@ class DisturbanceTest {
         fastest.silent = true;
         for (int step = 0; step < 300; step++) {
             shard.advanceMillis(100);
-            shard.gatewayA.core.reportDisturbance(100_000);
+            shard.gatewayA.reportDisturbance(100_000);
         }
 
         assertWinOn(fastest);
@@ -188,7 +188,7 @@ class DisturbanceTest {
 
     private void delayJoins(int durationMillis) {
         for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
-            shard.gatewayB.core.reportDelayedJoins();
+            shard.gatewayB.reportDelayedJoins();
             shard.advanceMillis(100);
         }
     }

@@ -122,10 +122,10 @@ class FailoverTest {
     @Test
     void gatewayRedirectsNobodyWhilePacketsAreQueued() {
         shard.gatewayA.partitioned = true;
-        shard.gatewayA.core.setPacketsQueued(true);
+        shard.gatewayA.packetsQueued = true;
         shard.advanceMillis(3100);
         assertThat(first.frames).containsExactly("welcome");
-        shard.gatewayA.core.setPacketsQueued(false);
+        shard.gatewayA.packetsQueued = false;
         shard.advanceMillis(20);
         assertThat(first.frames).endsWith("close PRIMARY_UNREACHABLE");
     }

@@ -75,7 +75,7 @@ class SessionTest {
         shard.openQuestion(1, 600);
         original.session.onClosed(false);
         for (int step = 0; step < 50; step++) {
-            shard.gatewayB.core.reportDelayedJoins();
+            shard.gatewayB.reportDelayedJoins();
             shard.advanceMillis(100);
         }
         var returned = shard.joinPlayer(shard.gatewayB, "player");

@@ -4,6 +4,7 @@ import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.gateway.Gateway;
+import io.fairbuzz.core.gateway.GatewayLoad;
 import io.fairbuzz.core.gateway.ShardNetwork;
 import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.host.HostQueries;
@@ -56,6 +57,7 @@ final class ShardFixture implements ReplicaEnvironment {
         final Queue<Runnable> inbox = new ArrayDeque<>();
         boolean paused;
         boolean promptsHeld;
+        boolean packetsQueued;
         boolean partitioned;
         boolean inboundBlocked;
 
@@ -77,13 +79,21 @@ final class ShardFixture implements ReplicaEnvironment {
             }
         }
 
+        void reportDelayedJoins() {
+            core.tick(now, new GatewayLoad(false, packetsQueued, true, 0));
+        }
+
+        void reportDisturbance(long durationMicros) {
+            core.tick(now, new GatewayLoad(false, packetsQueued, false, durationMicros));
+        }
+
         void runLoop() {
             while (!paused && !inbox.isEmpty()) {
                 inbox.remove().run();
             }
             if (!paused) {
                 while (!promptsHeld && core.sendQueuedPrompts()) {}
-                core.tick(now, false);
+                core.tick(now, new GatewayLoad(false, packetsQueued, false, 0));
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.core.gateway.Gateway;
+import io.fairbuzz.core.gateway.GatewayLoad;
 import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.stream.ReplicaPacket;
@@ -155,20 +156,18 @@ final class GatewayDriver implements PlayerService {
     private long runTick(long nowMicros, long drainedUntilMicros) {
         // An inbox that drops packets has been overloaded for long.
         boolean inboxOverloaded = inboxBacklog.isOverloaded(nowMicros);
-        if (loop.isSaturated() || inboxOverloaded) {
-            gateway.reportDisturbance(nowMicros - tickedAtMicros);
-        }
-        if (loop.isOverloaded(nowMicros) || inboxOverloaded) {
-            gateway.reportDelayedJoins();
-        }
+        GatewayLoad load = new GatewayLoad(
+                nowMicros < busyUntilMicros,
+                !inbox.isEmpty(),
+                loop.isOverloaded(nowMicros) || inboxOverloaded,
+                loop.isSaturated() || inboxOverloaded ? nowMicros - tickedAtMicros : 0);
         tickedAtMicros = nowMicros;
 
-        gateway.setPacketsQueued(!inbox.isEmpty());
         if (draining && nowMicros >= nextMoveMicros) {
             nextMoveMicros = nowMicros + MOVE_INTERVAL_MICROS;
             movePlayers(nowMicros);
         }
-        long intervalMicros = gateway.tick(drainedUntilMicros, nowMicros < busyUntilMicros);
+        long intervalMicros = gateway.tick(drainedUntilMicros, load);
         pauseCount = gateway.getPauseCount();
         pausedMicros = gateway.getPausedMicros();
         return intervalMicros;
