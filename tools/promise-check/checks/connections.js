@@ -63,7 +63,7 @@ function missedJoinTimeout(model, { at, frames }, closedAt) {
 /** @type {Check[]} */
 export const CONNECTION_CHECKS = [
   {
-    name: 'C1 prompts_are_faithful',
+    name: 'C1 prompts_match_questions',
     subject: 'prompts had the accepted body and the right eligibility, and no correct choice',
     run(model, expect) {
       for (const participation of model.participations) {

@@ -95,13 +95,13 @@ export const FRAME_PROBES = {
     const [excluded, passed, impossible, slow, early, passedOnly, last] = clients;
     await game.openQuestion({ excluded_players: ['excluded'], answer_window_ms: 200, min_reaction_ms: 200 });
     const [prompt] = await Promise.all(clients.map((client) => client.readFrame('prompt')));
-    const newcomer = await game.joinPlayer('newcomer');
+    const lateJoiner = await game.joinPlayer('lateJoiner');
     for (const client of [excluded, passed, passedOnly]) client.sendFrame({ type: 'pass', question: 1 });
     await sleep(300);
     /** @type {[import('./game.js').ManualClient, number, string][]} */
     const cases = [
       [excluded, 2 ** 53 - 1, 'not_eligible'],
-      [newcomer, 2 ** 53 - 1, 'not_eligible'],
+      [lateJoiner, 2 ** 53 - 1, 'not_eligible'],
       [passed, 2 ** 53 - 1, 'already_passed'],
       [impossible, 2 ** 53 - 1, 'exceeds_round_trip'],
       [slow, 200_001, 'window_expired'],

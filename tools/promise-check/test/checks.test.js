@@ -142,7 +142,7 @@ const DEFECTS = {
     'another winner': (events) => (findRequest(events, 'limit=9').body.events[0].winner = 'fast'),
   },
   'H3 feed_is_stable': { 'another order': (events) => findRequest(events, 'limit=3').body.rulings.reverse() },
-  'C1 prompts_are_faithful': {
+  'C1 prompts_match_questions': {
     'a leaked solution': (events) => (findFrame(events, 'prompt').extra = ['secret']),
     "the losing host's prompt": (events) => (findFrame(events, 'prompt').prompt = 'other'),
   },
@@ -189,7 +189,7 @@ test('the time limit explains a lost answer only after 60 s', () => {
   }
 });
 
-test("only the starvation of a connection's own node excuses a late frame, and only by its length", () => {
+test("only the starvation of a connection's own node exempts a late frame, and only by its length", () => {
   for (const [nodeId, durationMs, expected] of [
     ['n1', 600, 'PASS'],
     ['n1', 400, 'FAIL'],

@@ -140,8 +140,8 @@ final class FaultInjector {
                 });
             case SLOW_NETWORK ->
                 peers.forEach(peer -> {
-                    node.links.get(peer.id).slowUntil = endAt;
-                    peer.links.get(node.id).slowUntil = endAt;
+                    node.peerChannels.get(peer.id).slowUntil = endAt;
+                    peer.peerChannels.get(node.id).slowUntil = endAt;
                 });
             case SLOW_DISK -> node.diskSlowUntil = endAt;
             case STALL_CLIENTS, RESET_CLIENTS -> injectProxyFault(faults.getLast());
@@ -214,7 +214,7 @@ final class FaultInjector {
         recordFault(Fault.Kind.OLD_DISK, List.of(rolledBack), followerRestartAt);
         recordFault(Fault.Kind.KILL, List.of(leader), leaderRestartAt);
         for (Node peer : listPeers(lagging)) {
-            cutLink(peer.links.get(lagging.id), true, crashAt);
+            cutChannel(peer.peerChannels.get(lagging.id), true, crashAt);
         }
         simulator.scheduleAt(crashAt, () -> {
             crashes.crashNode(leader, false, leaderRestartAt);
@@ -230,25 +230,25 @@ final class FaultInjector {
                 + " dropping=" + dropping);
         for (Node peer : peers) {
             if (outbound) {
-                cutLink(node.links.get(peer.id), dropping, endAt);
+                cutChannel(node.peerChannels.get(peer.id), dropping, endAt);
             }
             if (inbound) {
-                cutLink(peer.links.get(node.id), dropping, endAt);
+                cutChannel(peer.peerChannels.get(node.id), dropping, endAt);
             }
         }
     }
 
-    private static void cutLink(PeerLink link, boolean dropping, long endAt) {
+    private static void cutChannel(PeerChannel channel, boolean dropping, long endAt) {
         if (dropping) {
-            link.droppingUntil = Math.max(link.droppingUntil, endAt);
-            link.dropMessagesInFlight();
+            channel.droppingUntil = Math.max(channel.droppingUntil, endAt);
+            channel.dropMessagesInFlight();
         } else {
-            link.blockedUntil = Math.max(link.blockedUntil, endAt);
+            channel.blockedUntil = Math.max(channel.blockedUntil, endAt);
         }
     }
 
     private void resetConnection(Node source, Node target) {
-        cutLink(source.links.get(target.id), true, simulator.getTime() + simulator.drawMicros(0, 20));
+        cutChannel(source.peerChannels.get(target.id), true, simulator.getTime() + simulator.drawMicros(0, 20));
         source.process.notifyDisconnect(target);
     }
 

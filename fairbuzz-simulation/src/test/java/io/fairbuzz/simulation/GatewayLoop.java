@@ -72,7 +72,7 @@ final class GatewayLoop implements ShardNetwork {
         Node target = process.cluster.getNode(nodeId);
         ShardDriver replica = target.process.replicas.get(shard);
         byte[] bytes = packet.encode();
-        process.sendMessage(thread, target, PeerLink.Traffic.GATEWAY, () -> replica.receivePacket(this, bytes));
+        process.sendMessage(thread, target, PeerChannel.Traffic.GATEWAY, () -> replica.receivePacket(this, bytes));
     }
 
     @Override

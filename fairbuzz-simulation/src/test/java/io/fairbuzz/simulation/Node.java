@@ -13,7 +13,7 @@ final class Node {
     final Map<Integer, RaftDisk> disks = new TreeMap<>();
 
     /** By the ID of the target node. */
-    final Map<String, PeerLink> links = new HashMap<>();
+    final Map<String, PeerChannel> peerChannels = new HashMap<>();
 
     /** The last process, which may have ended. */
     NodeProcess process;

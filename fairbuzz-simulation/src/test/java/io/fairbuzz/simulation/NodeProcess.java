@@ -63,8 +63,8 @@ final class NodeProcess {
         return threads.getLast();
     }
 
-    void sendMessage(SimulatedThread sender, Node target, PeerLink.Traffic traffic, Runnable delivery) {
-        sender.emitOutput(() -> node.links.get(target.id).sendMessage(traffic, delivery));
+    void sendMessage(SimulatedThread sender, Node target, PeerChannel.Traffic traffic, Runnable delivery) {
+        sender.emitOutput(() -> node.peerChannels.get(target.id).sendMessage(traffic, delivery));
     }
 
     void notifyDisconnect(Node peer) {
@@ -91,7 +91,7 @@ final class NodeProcess {
         sockets.forEach(socket -> socket.client.deliverClose(Connection.ABNORMAL_CLOSURE));
         for (Node peer : cluster.nodes) {
             NodeProcess observer = peer.process;
-            node.links.get(peer.id).sendMessage(PeerLink.Traffic.RAFT, () -> {
+            node.peerChannels.get(peer.id).sendMessage(PeerChannel.Traffic.RAFT, () -> {
                 observer.notifyDisconnect(node);
                 observer.replicas.values().forEach(replica -> replica.raft.onPeerCrash(node.id));
             });

@@ -215,7 +215,7 @@ final class RaftReplica {
 
     private void sendTask(RaftReplica target, Runnable task) {
         driver.process.sendMessage(
-                thread, target.driver.process.node, PeerLink.Traffic.RAFT, () -> target.thread.execute(task));
+                thread, target.driver.process.node, PeerChannel.Traffic.RAFT, () -> target.thread.execute(task));
     }
 
     private Response createResponse(boolean success) {

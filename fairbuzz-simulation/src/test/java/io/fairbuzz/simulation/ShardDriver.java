@@ -122,7 +122,7 @@ final class ShardDriver implements ReplicaEnvironment {
                 process.sendMessage(
                         thread,
                         target,
-                        PeerLink.Traffic.GATEWAY,
+                        PeerChannel.Traffic.GATEWAY,
                         () -> loop.receivePacket(process.node.id, shard, bytes));
             }
         }
@@ -136,7 +136,7 @@ final class ShardDriver implements ReplicaEnvironment {
         process.sendMessage(
                 thread,
                 target,
-                PeerLink.Traffic.GATEWAY,
+                PeerChannel.Traffic.GATEWAY,
                 () -> receiver.thread.execute(() -> receiver.replica.receivePacket(
                         process.node.id, 0, GatewayPacket.read(new BinaryReader(bytes)))));
     }

@@ -108,19 +108,19 @@ class QuizFaultsIT extends QuizFixture {
     @Test
     void revealsNoChoiceBeforeTheRuling() throws Exception {
         ScriptedConnection observer = joinRoom("observer", 0);
-        ScriptedConnection rival = joinRoom("rival", 0);
+        ScriptedConnection opponent = joinRoom("opponent", 0);
         host.openQuestion(
                         roomId,
                         1,
                         QUESTION.withCorrectChoices(List.of("secret-solution")).withCloseAfter(1, 60_000))
                 .get();
-        rival.sendAnswer(1, 1_000, "secret-solution");
+        opponent.sendAnswer(1, 1_000, "secret-solution");
         observer.awaitFrame("cutoff", 1);
         ScriptedConnection reconnected = joinRoom("observer", 1);
         reconnected.awaitFrame("prompt", 1);
         assertThat(observer.frames.toString() + reconnected.frames).doesNotContain("secret-solution");
         observer.sendFrame(Map.of("type", "pass", "question", 1));
-        assertThat(awaitRuling(1).winner()).isEqualTo("rival");
+        assertThat(awaitRuling(1).winner()).isEqualTo("opponent");
     }
 
     @Test

@@ -4,7 +4,7 @@ import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.concurrent.CompletableFuture;
 
-/** Probes an endpoint with a connection that never joins. Only browsers penalize a failed handshake. */
+/** Probes an endpoint with a connection that never joins. Only browsers throttle connections after a failed handshake. */
 public final class HandshakeProbe implements Connection.Listener {
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
 

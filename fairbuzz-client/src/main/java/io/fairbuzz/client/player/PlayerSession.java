@@ -166,7 +166,7 @@ public final class PlayerSession {
             listener.onRefusal(refusal);
         } else if (message instanceof ServerMessage.Welcome welcome) {
             // A closed question has no repeated prompt that would trigger the resend.
-            questions.forEach(state -> resendIfUnsettled(state, connection));
+            questions.forEach(state -> resendIfUnacknowledged(state, connection));
             listener.onWelcome(this, welcome);
         } else if (message instanceof ServerMessage.JudgedOutcome outcome) {
             handleOutcome(outcome);
@@ -185,7 +185,7 @@ public final class PlayerSession {
         if (prompt.question() <= Math.max(lastPromptedQuestion, lastRuledQuestion)) {
             Question repeated = findQuestion(prompt.question());
             if (repeated != null) {
-                resendIfUnsettled(repeated, connection);
+                resendIfUnacknowledged(repeated, connection);
             }
             return;
         }
@@ -236,7 +236,7 @@ public final class PlayerSession {
         }
     }
 
-    private void resendIfUnsettled(Question state, SessionConnection connection) {
+    private void resendIfUnacknowledged(Question state, SessionConnection connection) {
         boolean isOpenPass =
                 state.submission instanceof ClientMessage.Pass && state.prompt.question() > lastRuledQuestion;
         if (state.submission != null && (isOpenPass || state.isAwaitingReply())) {

@@ -8,7 +8,7 @@ final class ControlPings {
     /** The longest tick interval while a pong is expected. A sample that a pause makes twice as uncertain is discarded. */
     static final long ARRIVAL_RESOLUTION_MICROS = 25_000;
 
-    /** Samples within this time may all have met one handoff, which would excuse a false report. */
+    /** Samples within this time may all have met one handoff, which would let a false report pass. */
     private static final long MAX_SPIKE_MICROS = 2_500_000;
     /** The longest usual round trip that such samples establish. */
     private static final long MAX_UNCONFIRMED_MICROS = 120_000;

@@ -71,7 +71,7 @@ final class ShardMonitor {
         if (joinsDelayed || (!anyClientHeard && presentPlayerCount > 0)) {
             clock.recordDisturbance(checkedAt, now);
         } else if (promptsDelayed || impairedCount > 0) {
-            // The gateway stops its own clocks. This excuses the answers that arrive through another gateway.
+            // The gateway stops its own clocks. This stops them for the answers that arrive through another gateway.
             clock.recordDisturbance(now, now);
         }
         checkedAt = now;

@@ -161,7 +161,7 @@ public final class RecoveryRule {
 
     /**
      * Initial members that no log has heard of may be newer than every reported log, as when removed replicas return
-     * together with a member's empty disk. Without a leader to vouch for the log, they must report as well.
+     * together with a member's empty disk. Without a leader to confirm the log, they must report as well.
      */
     private List<List<String>> listPossibleMemberSets(ReplicaReport best, Collection<ReplicaReport> reports) {
         List<List<String>> memberSets = new ArrayList<>(List.of(best.members(), best.oldMembers()));

@@ -34,7 +34,7 @@ public final class ConnectionClock {
         overdueAt = Math.min(overdueAt, sentAt + timeoutMicros);
     }
 
-    /** Call before a ping that is sent without any suspicion, so that its outcome is a sample of the node's connections. */
+    /** Call before a periodic ping, which no silence has triggered, so that its outcome is a sample of the node's connections. */
     public void startSample() {
         if (probedAt == Timeouts.NEVER) {
             sampled = true;

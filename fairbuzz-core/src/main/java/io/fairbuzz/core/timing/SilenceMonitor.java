@@ -56,9 +56,9 @@ public final class SilenceMonitor {
     private long assessedAt = Timeouts.NEVER;
     private long partialSince = Timeouts.NEVER;
     // Since the last frame: the largest number of silent players, and when the first one was probed and found silent.
-    private int unheardCount;
-    private long unheardSince;
-    private long unheardFoundAt;
+    private int totalSilencePlayerCount;
+    private long totalSilenceSince;
+    private long totalSilenceDetectedAt;
 
     private volatile long lastFrameAt = Long.MIN_VALUE / 2;
     private volatile long comparingUntil = Long.MIN_VALUE;
@@ -76,18 +76,18 @@ public final class SilenceMonitor {
     public synchronized void addConnections(int count) {
         connectionCount += count;
         if (connectionCount == 0) {
-            unheardCount = 0;
+            totalSilencePlayerCount = 0;
         }
     }
 
-    /** Records that the reply to a probe from {@code probedAt} is overdue. A {@code sampled} probe was sent without any suspicion. */
+    /** Records that the reply to a probe from {@code probedAt} is overdue. A {@code sampled} probe was not triggered by a silence. */
     synchronized void addSilentConnection(String playerKey, long probedAt, boolean sampled, long now) {
         silentCountsByPlayer.merge(playerKey, 1, Integer::sum);
-        if (unheardCount == 0) {
-            unheardSince = Math.max(lastFrameAt, probedAt);
-            unheardFoundAt = now;
+        if (totalSilencePlayerCount == 0) {
+            totalSilenceSince = Math.max(lastFrameAt, probedAt);
+            totalSilenceDetectedAt = now;
         }
-        unheardCount = Math.max(unheardCount, silentCountsByPlayer.size());
+        totalSilencePlayerCount = Math.max(totalSilencePlayerCount, silentCountsByPlayer.size());
         recentOverdueSampleCount += sampled ? 1 : 0;
         if (isSilenceUnusual()) {
             unusualAt = now;
@@ -109,9 +109,9 @@ public final class SilenceMonitor {
         int silentCount = silentCountsByPlayer.size();
         if (frameAt > lastFrameAt) {
             lastFrameAt = frameAt;
-            unheardCount = silentCount;
-            unheardSince = frameAt;
-            unheardFoundAt = Math.max(unheardFoundAt, frameAt);
+            totalSilencePlayerCount = silentCount;
+            totalSilenceSince = frameAt;
+            totalSilenceDetectedAt = Math.max(totalSilenceDetectedAt, frameAt);
         }
         if (silentCount > 0) {
             requestComparison(drainedAt + COMPARISON_INTERVAL_MICROS);
@@ -126,13 +126,13 @@ public final class SilenceMonitor {
         }
         updateAverages(silentCount, drainedAt);
         recentSampleCount += sampleCount;
-        boolean unheard = unheardCount > 0 && drainedAt - unheardFoundAt > MAX_FRAME_GAP_MICROS;
-        if (unheard || drainedAt - lastFrameAt > HEARING_TIMEOUT_MICROS) {
-            reception = unheardCount >= MIN_SILENT_COUNT ? Reception.NONE : Reception.INCONCLUSIVE;
+        boolean totalSilence = totalSilencePlayerCount > 0 && drainedAt - totalSilenceDetectedAt > MAX_FRAME_GAP_MICROS;
+        if (totalSilence || drainedAt - lastFrameAt > HEARING_TIMEOUT_MICROS) {
+            reception = totalSilencePlayerCount >= MIN_SILENT_COUNT ? Reception.NONE : Reception.INCONCLUSIVE;
         } else {
             reception = partialSince == Timeouts.NEVER ? Reception.NORMAL : Reception.PARTIAL;
         }
-        long disturbedSince = Math.min(partialSince, unheard ? unheardSince : Timeouts.NEVER);
+        long disturbedSince = Math.min(partialSince, totalSilence ? totalSilenceSince : Timeouts.NEVER);
         if (disturbedSince < drainedAt) {
             silenceClock.recordDisturbance(disturbedSince, drainedAt);
         }

@@ -51,7 +51,7 @@ class RoomCommandsTest implements PrimaryControl {
         assertThat(disqualifyPlayer("p0").outcome().winner().rank()).isEqualTo(301);
         assertThat(disqualifyPlayer("p300").outcome()).isEqualTo(new QuestionOutcome(false, null, false));
         assertThat(disqualifyPlayer("p0").sequence()).isEqualTo(2);
-        assertFailure(new HostRequest.Judge(ROOM, 1, "stranger", "reason"), HostReply.Reason.PLAYER_NOT_FOUND);
+        assertFailure(new HostRequest.Judge(ROOM, 1, "unknown", "reason"), HostReply.Reason.PLAYER_NOT_FOUND);
         assertFailure(new HostRequest.Judge(ROOM, 2, null, "reason"), HostReply.Reason.QUESTION_NOT_FOUND);
         assertThat(readFeed(0, false).events()).hasSize(4);
     }

@@ -168,10 +168,10 @@ class DisturbanceTest {
 
         assertWinOn(fastest);
         assertThat(fastest.ruling.summary().winnerVerified()).isTrue();
-        assertThat(shard.joinPlayer(shard.gatewayA, "newcomer").frames).containsExactly("close OVERLOADED");
+        assertThat(shard.joinPlayer(shard.gatewayA, "unseated").frames).containsExactly("close OVERLOADED");
         assertThat(shard.joinPlayer(shard.gatewayA, "other").frames).startsWith("welcome");
         shard.advanceMillis(21_000);
-        assertThat(shard.joinPlayer(shard.gatewayA, "newcomer").frames).containsExactly("welcome");
+        assertThat(shard.joinPlayer(shard.gatewayA, "unseated").frames).containsExactly("welcome");
     }
 
     private void openQuestionAndAnswer() {

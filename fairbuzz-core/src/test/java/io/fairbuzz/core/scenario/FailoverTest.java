@@ -170,15 +170,15 @@ class FailoverTest {
 
     @Test
     void twoPlayersCannotKeepAQuestionOpenBySimulatingOutages() {
-        var colluder = shard.joinPlayer(shard.gatewayA, "colluder");
+        var secondClient = shard.joinPlayer(shard.gatewayA, "secondClient");
         shard.openQuestion(1, 5000);
         second.session.onPass(1, shard.now, shard.now);
         first.silent = true;
-        colluder.silent = true;
+        secondClient.silent = true;
         for (int attempt = 0; attempt < 12; attempt++) {
             shard.advanceMillis(7000);
             shard.joinPlayer(shard.gatewayA, "first").silent = true;
-            shard.joinPlayer(shard.gatewayA, "colluder").silent = true;
+            shard.joinPlayer(shard.gatewayA, "secondClient").silent = true;
         }
         assertThat(second.frames).endsWith("ruling 1 winner=null NO_ANSWER");
     }

@@ -34,7 +34,7 @@ class SessionTest {
         shard.openQuestion(1, 600);
         original.session.onPass(1, shard.now, shard.now);
         shard.advanceMillis(0);
-        var latecomer = shard.joinPlayer(shard.gatewayA, "latecomer");
+        var lateJoiner = shard.joinPlayer(shard.gatewayA, "lateJoiner");
         shard.openQuestion(2, 600);
         shard.advanceMillis(200);
         original.sendAnswer(200);
@@ -42,7 +42,7 @@ class SessionTest {
         shard.advanceMillis(100);
         assertThat(shard.joinPlayer(shard.gatewayB, "player").frames)
                 .containsExactly("welcome", "ruling 1 winner=null NO_ANSWER", "prompt 2", "receipt 200");
-        assertThat(latecomer.frames).containsExactly("welcome", "prompt 2");
+        assertThat(lateJoiner.frames).containsExactly("welcome", "prompt 2");
     }
 
     @Test

@@ -9,7 +9,7 @@ import io.fairbuzz.protocol.player.ServerMessage.TopEntry;
 import java.util.List;
 import java.util.Objects;
 
-/** Checks that a reply is justified by what the player sent, and agrees with the ruling. No fault is an excuse. */
+/** Checks that a reply is justified by what the player sent, and agrees with the ruling. These checks apply during faults too. */
 final class AnswerChecker {
     private static final int TOP_SIZE = 10;
     private static final long ROUND_TRIP_TOLERANCE_MICROS = 20_000;

@@ -213,7 +213,7 @@ class HistoryCheckerTest {
 
     @ParameterizedTest
     @CsvSource({"late, 100000, 1", "late, 100001, 0", "exceeds_round_trip, 5000000, 1"})
-    void generatorLagExcusesOnlyARefusalForDelay(String reason, long lagMicros, int expectedCount) {
+    void generatorLagExemptsOnlyARefusalForDelay(String reason, long lagMicros, int expectedCount) {
         fixture.getRound("a").reply = reason;
         fixture.getRound("a").writeLagUs = lagMicros;
         fixture.publishRuling("b", "c");

@@ -164,13 +164,13 @@ public final class ClusterAgent implements AutoCloseable {
             currentMapVersion = client.sendHeartbeat(createHeartbeat()) ? cache.getMap().version : -1;
             LockSupport.unpark(reconcileThread);
             if (!recovery.isDone() && seedCheck.isDone()) {
-                String obstacle = Readiness.findObstacle(node.nodeId(), cluster, cache.getMap(), replicas);
-                if (obstacle == null) {
+                String unreadyReason = Readiness.findUnreadyReason(node.nodeId(), cluster, cache.getMap(), replicas);
+                if (unreadyReason == null) {
                     recovery.complete(null);
                     LOGGER.info("Node {} has joined the cluster and recovered", node.nodeId());
                 } else if (System.nanoTime() - nextLogNanos > 0) {
                     nextLogNanos = System.nanoTime() + WAIT_LOG_INTERVAL.toNanos();
-                    LOGGER.warn("Not ready: {}", obstacle);
+                    LOGGER.warn("Not ready: {}", unreadyReason);
                 }
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(computeHeartbeatIntervalMillis()));

@@ -16,7 +16,7 @@ final class HeartbeatTable {
     private static final int NEW_LEADER_INTERVAL_COUNT = 5;
 
     private static final int OVERDUE_INTERVAL_COUNT = 3;
-    /** With this many nodes overdue, and 5% of all, the likely cause is the leader's own machine or link. */
+    /** With this many nodes overdue, and 5% of all, the likely cause is the leader's own machine or network. */
     private static final int MIN_CONGESTED_NODE_COUNT = 20;
 
     private static final int CONGESTED_DOWN_INTERVAL_COUNT = 30;

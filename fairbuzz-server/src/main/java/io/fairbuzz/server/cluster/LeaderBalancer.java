@@ -11,7 +11,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 
-/** Evens out the preferred leaders of writable shards, and steers new rooms away from leaders with many players. */
+/** Evens out the preferred leaders of writable shards, and keeps new rooms off leaders with many players. */
 final class LeaderBalancer {
     /** Fewer excess seats than this are not worth a map change. */
     private static final int SEAT_TOLERANCE = 500;

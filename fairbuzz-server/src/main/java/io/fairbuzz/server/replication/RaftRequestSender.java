@@ -32,7 +32,7 @@ final class RaftRequestSender {
     }
 
     void sendRequest(String nodeId, Message request, long timeoutMillis, InvokeCallback callback) {
-        // The library's timeouts for votes and heartbeats are too short for a slow disk or link.
+        // The library's timeouts for votes and heartbeats are too short for a slow disk or network.
         Duration timeout =
                 Duration.ofMillis(Math.max(timeoutMillis, context.options().getVoteLifetimeMillis()));
         switch (request) {

@@ -62,7 +62,7 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
                 + ThreadLocalRandom.current().nextLong(10, 150));
     }
 
-    /** Retries a split vote quickly, and backs off until the timeout also fits slow disks and links. */
+    /** Retries a split vote quickly, and backs off until the timeout also fits slow disks and networks. */
     @Override
     public Timer getVoteTimer(boolean shared, String name) {
         AtomicLong lastElectionNanos = new AtomicLong(System.nanoTime());

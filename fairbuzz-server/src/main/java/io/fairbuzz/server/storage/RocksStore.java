@@ -149,7 +149,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     /** Writes a checkpoint into the existing {@code targetDirectory}. For any thread, while the database is frozen. */
     public void saveCheckpoint(Path targetDirectory) {
         runOperation(() -> {
-            // RocksDB insists on creating the directory itself.
+            // RocksDB requires that the directory does not exist.
             Path stagingDirectory = targetDirectory.resolve("staging");
             try (Checkpoint checkpoint = Checkpoint.create(database)) {
                 checkpoint.createCheckpoint(stagingDirectory.toString());

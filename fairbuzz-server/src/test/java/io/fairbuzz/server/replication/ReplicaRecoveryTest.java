@@ -83,7 +83,7 @@ class ReplicaRecoveryTest {
     }
 
     @Test
-    void removedReplicasAndAnEmptyDiskDoNotReviveAnOldMembership() throws Exception {
+    void removedReplicasAndAnEmptyDiskDoNotRestoreAnOldMembership() throws Exception {
         List<String> newMembers = List.of("a", "d", "e");
         saveDiskCopy("b", "old-b");
         saveDiskCopy("c", "old-c");

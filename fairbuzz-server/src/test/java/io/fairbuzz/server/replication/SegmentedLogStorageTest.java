@@ -160,7 +160,7 @@ class SegmentedLogStorageTest {
     }
 
     @Test
-    void dropsATornBatchAndNeverRevivesItsLaterRecords() throws IOException {
+    void dropsATornBatchAndNeverRestoresItsLaterRecords() throws IOException {
         appendBatch(1, 2);
         appendBatch(3, 5);
         corruptEntry(4);

@@ -3,7 +3,7 @@ package io.fairbuzz.simulation;
 import java.util.function.LongSupplier;
 
 /** The traffic from one node to another. Raft and the gateways use separate connections, which overtake each other. */
-final class PeerLink {
+final class PeerChannel {
     enum Traffic {
         RAFT,
         GATEWAY
@@ -19,7 +19,7 @@ final class PeerLink {
     private final FifoChannel raftChannel;
     private final FifoChannel gatewayChannel;
 
-    PeerLink(Simulator simulator, Node target, long maxDelayMicros) {
+    PeerChannel(Simulator simulator, Node target, long maxDelayMicros) {
         this.simulator = simulator;
         LongSupplier delayMicros = () -> slowUntil > simulator.getTime()
                 ? simulator.drawMicros(10, 400)
