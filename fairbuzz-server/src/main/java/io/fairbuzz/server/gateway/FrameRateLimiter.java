@@ -1,5 +1,6 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.server.memory.LeakyBucket;
 import io.fairbuzz.protocol.player.PlayerProtocol;
 
 /**
@@ -12,11 +13,11 @@ final class FrameRateLimiter {
     /** One second of frames beyond the published burst, because a stalled link releases its frames together. */
     static final int TOLERATED_BURST = PlayerProtocol.MAX_FRAME_BURST + PlayerProtocol.MAX_FRAMES_PER_SECOND;
 
-    private long theoreticalArrivalMicros = Long.MIN_VALUE;
+    private final LeakyBucket frames = new LeakyBucket();
 
     /** Counts one frame and returns whether it conforms. */
     boolean tryAcquire(long earliestMicros, long latestMicros) {
-        theoreticalArrivalMicros = Math.max(theoreticalArrivalMicros, earliestMicros) + FRAME_INTERVAL_MICROS;
-        return theoreticalArrivalMicros - latestMicros <= TOLERATED_BURST * FRAME_INTERVAL_MICROS;
+        frames.addCost(FRAME_INTERVAL_MICROS, earliestMicros);
+        return frames.getLevel(latestMicros) <= TOLERATED_BURST * FRAME_INTERVAL_MICROS;
     }
 }

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.server.memory.LeakyBucket;
 import io.fairbuzz.server.FatalError;
 import io.fairbuzz.server.metrics.RoundStages;
 import io.netty.channel.IoEventLoopGroup;
@@ -56,8 +57,7 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     private @Nullable Future<?> tick;
     private long tickAtMicros = Long.MIN_VALUE;
 
-    /** A leaky bucket of socket events, as the time at which it will be empty. */
-    private long eventBucketEmptyMicros = Long.MIN_VALUE;
+    private final LeakyBucket socketEvents = new LeakyBucket();
 
     private long refusingUntilMicros = Long.MIN_VALUE;
 
@@ -97,7 +97,6 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     /** Runs {@code join} after the input of this iteration, and in slices, so that answers go ahead of a join storm. */
     void deferJoin(Runnable join) {
-
         pendingJoins.add(join);
     }
 
@@ -175,13 +174,12 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
 
     private void recordEvents(int eventCount) {
         long nowMicros = getNowMicros();
-        eventBucketEmptyMicros = Math.min(
-                Math.max(eventBucketEmptyMicros, nowMicros) + eventCount * HIGH_RATE_EVENT_INTERVAL_MICROS,
-                nowMicros + 2 * EVENT_BUCKET_THRESHOLD_MICROS);
+        long freeMicros = 2 * EVENT_BUCKET_THRESHOLD_MICROS - socketEvents.getLevel(nowMicros);
+        socketEvents.addCost(Math.min(eventCount * HIGH_RATE_EVENT_INTERVAL_MICROS, freeMicros), nowMicros);
     }
 
     private boolean isEventRateHigh() {
-        return eventBucketEmptyMicros > getNowMicros() + EVENT_BUCKET_THRESHOLD_MICROS;
+        return socketEvents.getLevel(getNowMicros()) > EVENT_BUCKET_THRESHOLD_MICROS;
     }
 
     /** Wakes this loop within {@code intervalMicros}. */

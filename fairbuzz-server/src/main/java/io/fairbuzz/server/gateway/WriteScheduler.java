@@ -1,5 +1,6 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.server.memory.LeakyBucket;
 import io.fairbuzz.server.metrics.RoundStages;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
@@ -28,8 +29,8 @@ final class WriteScheduler {
     private final Backlog dueWrites = new Backlog();
     private final RoundStages stages;
 
-    /** The token bucket of writes before their deadline: it is empty while this time is in the future. */
-    private long nextEarlyWriteMicros = Long.MIN_VALUE;
+    /** Limits the writes before their deadline. */
+    private final LeakyBucket earlyWrites = new LeakyBucket();
 
     WriteScheduler(RoundStages stages) {
         this.stages = stages;
@@ -86,9 +87,8 @@ final class WriteScheduler {
             writer.inUrgentQueue = false;
             stages.sampleDelay(RoundStages.Stage.FAN_OUT, nowMicros - writer.queuedAtMicros);
             writer.writeQueuedFrames();
-        } else if (deferred != null && nextEarlyWriteMicros <= nowMicros) {
-            nextEarlyWriteMicros = EARLY_WRITE_INTERVAL_MICROS
-                    + Math.max(nextEarlyWriteMicros, nowMicros - EARLY_WRITE_BURST * EARLY_WRITE_INTERVAL_MICROS);
+        } else if (deferred != null && earlyWrites.getLevel(nowMicros) <= EARLY_WRITE_BURST * EARLY_WRITE_INTERVAL_MICROS) {
+            earlyWrites.addCost(EARLY_WRITE_INTERVAL_MICROS, nowMicros);
             deferred.writer().writeQueuedFrames();
         } else {
             return false;

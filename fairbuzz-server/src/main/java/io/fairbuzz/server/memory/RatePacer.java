@@ -7,7 +7,7 @@ public final class RatePacer {
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final long bytesPerSecond;
-    private long reservedUntilNanos = Long.MIN_VALUE;
+    private final LeakyBucket reservations = new LeakyBucket();
 
     public RatePacer(long bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
@@ -15,8 +15,7 @@ public final class RatePacer {
 
     /** Returns the nanoseconds for which the caller must pause for {@code byteCount}, possibly 0. */
     public synchronized long reserveBytes(long byteCount, long nowNanos) {
-        reservedUntilNanos = Math.max(reservedUntilNanos, nowNanos - BURST_NANOS)
-                + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
-        return Math.max(0, reservedUntilNanos - nowNanos);
+        reservations.addCost(TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond, nowNanos);
+        return Math.max(0, reservations.getLevel(nowNanos) - BURST_NANOS);
     }
 }

@@ -1,11 +1,12 @@
 package io.fairbuzz.server.replication;
 
+import io.fairbuzz.server.memory.LeakyBucket;
 import java.util.concurrent.TimeUnit;
 
 /** Spaces snapshot chunks evenly. The library's own throttle sends in bursts and then sleeps for a second. */
 final class CopyThrottle {
     private final long bytesPerSecond;
-    private long nextStartNanos = System.nanoTime();
+    private final LeakyBucket chunks = new LeakyBucket();
 
     CopyThrottle(long bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
@@ -14,8 +15,8 @@ final class CopyThrottle {
     /** Runs {@code startCopy}, which must not block, when it is the turn of one more chunk. */
     synchronized void scheduleChunk(Runnable startCopy) {
         long nowNanos = System.nanoTime();
-        long delayNanos = Math.max(0, nextStartNanos - nowNanos);
-        nextStartNanos = nowNanos + delayNanos + RaftNodeOptions.SNAPSHOT_CHUNK_BYTES * 1_000_000_000L / bytesPerSecond;
+        long delayNanos = chunks.getLevel(nowNanos);
+        chunks.addCost(RaftNodeOptions.SNAPSHOT_CHUNK_BYTES * 1_000_000_000L / bytesPerSecond, nowNanos);
         RaftTimers.SCHEDULER.schedule(startCopy, delayNanos, TimeUnit.NANOSECONDS);
     }
 }
