@@ -1,5 +1,6 @@
 package io.fairbuzz.simulation;
 
+import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.recovery.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ final class RaftDisk {
         }
     }
 
-    record Snapshot(LogPosition position, HeapStore store) {}
+    record Snapshot(LogPosition position, MemoryStore store) {}
 
     long term;
     String votedFor;
@@ -26,7 +27,7 @@ final class RaftDisk {
     boolean rolledBack;
 
     private final List<Entry> entries = new ArrayList<>();
-    private Snapshot snapshot = new Snapshot(LogPosition.EMPTY, new HeapStore());
+    private Snapshot snapshot = new Snapshot(LogPosition.EMPTY, new MemoryStore());
     private long syncedIndex;
 
     /** Returns the durable state and a random prefix of the unsynced entries. */

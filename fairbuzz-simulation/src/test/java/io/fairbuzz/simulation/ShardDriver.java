@@ -1,5 +1,6 @@
 package io.fairbuzz.simulation;
 
+import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.host.HostQueries;
@@ -27,7 +28,7 @@ final class ShardDriver implements ReplicaEnvironment {
 
     private final SimulatedThread thread;
     private final long clockId;
-    private HeapStore store;
+    private MemoryStore store;
     private ShardReplica replica;
 
     ShardDriver(NodeProcess process, int shard, RaftDisk disk) {
