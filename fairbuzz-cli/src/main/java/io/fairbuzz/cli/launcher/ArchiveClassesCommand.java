@@ -42,7 +42,7 @@ public final class ArchiveClassesCommand implements Callable<Integer> {
         try (LocalCluster cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1)
                 .withWarmUp()
                 .withNodeSettings(_ -> Map.of("node.warm_up_ms", "60000"))
-                .withJvmOptions(List.of("-XX:ArchiveClassesAtExit=" + outputFile)))) {
+                .withJvmOptions(List.of("-XX:ArchiveClassesAtExit=" + outputFile, "-Xlog:cds=warning")))) {
             cluster.stopNode("n1");
             if (!Files.exists(outputFile)) {
                 throw new IOException(

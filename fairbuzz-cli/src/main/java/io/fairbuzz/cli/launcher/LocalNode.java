@@ -58,7 +58,7 @@ final class LocalNode {
         jvmOptions.add("-Xmx" + computeHeapMebibytes(options.nodeCount()) + "m");
         JavaCommand.findClassArchivePath()
                 .filter(Files::exists)
-                .ifPresent(file -> jvmOptions.addAll(List.of("-XX:SharedArchiveFile=" + file, "-Xlog:cds=off")));
+                .ifPresent(file -> jvmOptions.add("-XX:SharedArchiveFile=" + file));
         jvmOptions.addAll(JavaCommand.readNodeJvmOptions());
         jvmOptions.addAll(options.jvmOptions());
         List<String> arguments = List.of("node", "--config", configFile.toString());
