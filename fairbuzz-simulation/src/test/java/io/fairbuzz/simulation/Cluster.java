@@ -32,7 +32,8 @@ final class Cluster {
         long maxDelayMicros = simulator.drawElement(List.of(300L, 2_000L, 20_000L));
         for (Node source : nodes) {
             for (Node target : nodes) {
-                source.peerChannels.put(target.id, new PeerChannel(simulator, target, source == target ? 50 : maxDelayMicros));
+                source.peerChannels.put(
+                        target.id, new PeerChannel(simulator, target, source == target ? 50 : maxDelayMicros));
             }
         }
         int replicaCount = nodeCount >= 5 && simulator.drawBoolean(0.5) ? 5 : 3;

@@ -1,7 +1,7 @@
 package io.fairbuzz.simulation;
 
-import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.host.HostQueries;
 import io.fairbuzz.core.host.HostReply;

@@ -9,7 +9,8 @@ final class Readiness {
     private Readiness() {}
 
     /** Returns what the node still waits for, or null if it is ready. */
-    static @Nullable String findUnreadyReason(String nodeId, ClusterConfig config, ClusterMap map, LocalReplicas replicas) {
+    static @Nullable String findUnreadyReason(
+            String nodeId, ClusterConfig config, ClusterMap map, LocalReplicas replicas) {
         if (map.version == 0) {
             return "no node of cluster.seeds=" + config.seeds() + " has sent a cluster map; a new cluster forms once "
                     + "all of cluster.founders=" + config.founders() + " run";

@@ -1,7 +1,7 @@
 package io.fairbuzz.server.gateway;
 
-import io.fairbuzz.server.memory.LeakyBucket;
 import io.fairbuzz.server.FatalError;
+import io.fairbuzz.server.memory.LeakyBucket;
 import io.fairbuzz.server.metrics.RoundStages;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;

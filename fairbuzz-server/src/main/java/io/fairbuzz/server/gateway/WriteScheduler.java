@@ -87,7 +87,8 @@ final class WriteScheduler {
             writer.inUrgentQueue = false;
             stages.sampleDelay(RoundStages.Stage.FAN_OUT, nowMicros - writer.queuedAtMicros);
             writer.writeQueuedFrames();
-        } else if (deferred != null && earlyWrites.getLevel(nowMicros) <= EARLY_WRITE_BURST * EARLY_WRITE_INTERVAL_MICROS) {
+        } else if (deferred != null
+                && earlyWrites.getLevel(nowMicros) <= EARLY_WRITE_BURST * EARLY_WRITE_INTERVAL_MICROS) {
             earlyWrites.addCost(EARLY_WRITE_INTERVAL_MICROS, nowMicros);
             deferred.writer().writeQueuedFrames();
         } else {
