@@ -7,7 +7,7 @@ CPU for each answer. The C server needs 88 µs. Rooms close together, so the lag
 
 ## Roofline
 
-`experiments/socket-costs` measured, over 3,840 loopback sockets that were idle before (three runs):
+`bench/socket-costs` measured, over 3,840 loopback sockets that were idle before (three runs):
 
 | Call | CPU, µs |
 |---|---|

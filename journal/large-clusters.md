@@ -103,5 +103,5 @@ nodes sized for 2 cores now idle at 2.1% to 2.3% of a core each, 17% less than t
 | `load --nodes 100` on one shared 32-core machine, over loopback: 50,000 players, 5 rounds | Ready after 27 s. Passed, with 226 MB resident for each node. Service lag p50 / p99 was 215 / 932 ms, with an invalid generator lag (p99 250 ms) |
 
 A rebuild copied 458 MiB at 30 MiB/s to one of 4 two-core nodes on that VM, while 9,000 players answered every 2 s
-(`experiments/replication/measure_rebuild.py`). The median round's p99 service lag was 32 and 31 ms during the copy, and
+(`bench/replication/measure_rebuild.py`). The median round's p99 service lag was 32 and 31 ms during the copy, and
 34 and 26 ms without it, in the two valid runs. With other jobs on the same cores, the copy added 17 to 26 ms.

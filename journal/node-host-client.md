@@ -15,7 +15,7 @@ written by hand: `openapi-typescript` 7.13 needs TypeScript 5, and the project u
 
 ## Time
 
-`experiments/host-client/measure.mjs`, 3 local nodes, 32 shared cores at a load of 30 to 40; ranges of 3 runs, in ms.
+`bench/host-client/measure.mjs`, 3 local nodes, 32 shared cores at a load of 30 to 40; ranges of 3 runs, in ms.
 
 | Operation | Small | Medium | Large |
 |---|---|---|---|

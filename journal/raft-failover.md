@@ -15,7 +15,7 @@ takes between one and two timeouts.
 - Timers that are due within 250 ms after a local pause wait until the sockets have been read.
 - A leader steps down only after two timeouts without a quorum. No read relies on a lease.
 
-With a 750 ms timeout, `experiments/replication/measure_failover.py` gave these times to a new leader's first commit, on
+With a 750 ms timeout, `bench/replication/measure_failover.py` gave these times to a new leader's first commit, on
 an idle 3-node cluster on a 32-core VM whose load average from other work was 50 to 260:
 
 | Fault, 9 times each | Elections | Median ms | Maximum ms |
@@ -30,7 +30,7 @@ The last three changes were not measured by themselves.
 
 The first version polled the election timer every 50 to 200 ms, and every group kept its own heartbeat phase. An idle
 wake-up costs about 100 us on these VMs, which we had underestimated. The figures are for the Java threads of one process
-with six replicas in `experiments/replication/run`, as the median and range of six VMs:
+with six replicas in `bench/replication/run`, as the median and range of six VMs:
 
 | Variant | Percent of a core |
 |---|---|
@@ -65,7 +65,7 @@ leader (maximum 841 and 1,048 ms), and 256 and 206 ms for a killed one (530 and 
 | The leader goes silent: a lost machine, a partition or a long pause | 766 ms, 1,048 ms |
 | The leader pauses for 200 ms or 500 ms | No election |
 
-Measured with `experiments/replication/measure_failover.py DIR` on an idle `fairbuzz cluster start --data-dir DIR`, with
+Measured with `bench/replication/measure_failover.py DIR` on an idle `fairbuzz cluster start --data-dir DIR`, with
 9 kills and 9 pauses of each length, on a busy 32-core AMD EPYC VM. A silent leader is replaced after
 `cluster.election_timeout_ms`, 750 by default.
 

@@ -10,7 +10,7 @@ and shard threads. Kernel scheduler statistics showed 26 to 72 us of CPU for eac
 
 ## Measurement
 
-`experiments/replication/run` starts three 2-core processes with six groups. Each leader appends 4 KB to each of its two
+`bench/replication/run` starts three 2-core processes with six groups. Each leader appends 4 KB to each of its two
 groups every 3 ms in 300 ms bursts. "Busy" adds two spinning threads to each process. The first two bursts are "cold",
 and bursts 17 to 30 "warm". Every variant ran once on each of three 8-core AMD EPYC VMs for each load, in random order.
 The VMs were noisy, so the table gives the median and the range, and only differences that held on all three VMs count.

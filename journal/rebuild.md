@@ -1,6 +1,6 @@
 # What a rebuild costs a burst
 
-`experiments/replication/measure_rebuild.py` kills one of four two-core nodes. While 9,000 players answer within 300 ms
+`bench/replication/measure_rebuild.py` kills one of four two-core nodes. While 9,000 players answer within 300 ms
 every 2 s, a node that also serves players receives 458 MiB of snapshots. The figures are the median over rounds of each
 round's p99 service lag, on a 32-core AMD EPYC VM with one disk for all nodes.
 

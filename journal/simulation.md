@@ -75,7 +75,7 @@ cannot order them.
 
 ## Mutations
 
-The patches are in `experiments/mutations`. The simulation ran seeds 0 to 999 at 419d436. The real-process runs used
+The patches are in `experiments/mutations` of commit 0cfe1e4. The simulation ran seeds 0 to 999 at 419d436. The real-process runs used
 52e94f9 on 8-core virtual machines: `RestartIT`, `RulingCrashIT`, `GatewayFailureIT`, `QuizFaultsIT`, and
 `fairbuzz load` with 4,000 players in 64 rooms and 8 faults (pauses, kills, a partition, a full restart, an empty and an
 old disk). Each ran once.

@@ -15,7 +15,7 @@ rest is one-time work on 6,700 classes. In a CPU profile the quick compiler had 
 
 ## Options
 
-`experiments/replication/measure_restart.py`, five alternating runs, median and range:
+`bench/replication/measure_restart.py`, five alternating runs, median and range:
 
 | Variant | All client ports open after | CPU of a node |
 |---|---|---|
