@@ -22,5 +22,5 @@ Only the chosen ones were built.
 
 - A certificate has no time. One read before a judgement stays valid, so an auditor needs the one read after the room's close.
 - It attests what the cluster stores at the read. Whoever holds the keys file can sign anything.
-- `verify` without `--keys` still exits 0 for a consistent ruling, so that scripts written for 0.1.0 keep working. It prints
-  `signature=unchecked` and a warning.
+- At first, `verify` without `--keys` printed a warning and exited 0, so that scripts written for 0.1.0 kept working. A script
+  reads only the exit code, so it accepted a forgery. `verify` now exits 2 without `--keys`, `--digest` or `--digest-only`.

@@ -43,7 +43,7 @@ final class VerifyCommand implements Callable<Integer> {
     @Option(
             names = "--digest",
             paramLabel = "HEX",
-            description = "Also require this digest, as a player or the feed reported it.")
+            description = "Require this digest, as a player or the feed reported it.")
     private @Nullable String expectedDigest;
 
     @Option(
@@ -52,6 +52,11 @@ final class VerifyCommand implements Callable<Integer> {
             description = "Require a certificate for each ruling, signed by a key of this saved response of GET "
                     + SigningKeySet.PATH + ".")
     private @Nullable File keysFile;
+
+    @Option(
+            names = "--digest-only",
+            description = "Run without --keys and --digest. An edited ruling with a recomputed digest then passes.")
+    private boolean digestOnly;
 
     @Option(
             names = "--print-certificates",
@@ -74,6 +79,11 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (keysFile == null && expectedDigest == null && !digestOnly) {
+            throw new IllegalArgumentException("a forged ruling cannot be detected without --keys FILE (the response"
+                    + " of GET " + SigningKeySet.PATH + ") or a trusted --digest HEX; pass one of them, or"
+                    + " --digest-only to check only that each ruling is consistent with itself");
+        }
         SigningKeySet keys = keysFile == null ? null : readKeys(keysFile);
         for (String file : files) {
             try (InputStream input = file.equals("-") ? System.in : new FileInputStream(file)) {
@@ -85,11 +95,6 @@ final class VerifyCommand implements Callable<Integer> {
         }
         verifyPages();
         checkedRulings.forEach(this::reportRuling);
-        if (keys == null && expectedDigest == null) {
-            spec.commandLine()
-                    .getErr()
-                    .println("Without --keys or --digest, an edited ruling with a recomputed digest passes.");
-        }
         return failureCount == 0 ? 0 : 1;
     }
 

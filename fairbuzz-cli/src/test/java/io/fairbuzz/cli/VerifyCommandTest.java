@@ -54,10 +54,10 @@ class VerifyCommandTest {
     @Test
     void acceptsAWholeOrPagedRuling() throws IOException {
         assertThat(runVerify(createPage(0, 3), "--digest", DIGEST)).isZero();
-        assertThat(runVerify(createPage(0, 1) + "\r\n" + createPage(1, 3))).isZero();
+        assertThat(runVerify(createPage(0, 1) + "\r\n" + createPage(1, 3), "--digest-only"))
+                .isZero();
         assertThat(output.toString())
-                .containsSubsequence(
-                        "OK room_id=r question=1", "OK room_id=r question=1", "signature=unchecked", "Without --keys");
+                .containsSubsequence("OK room_id=r question=1", "OK room_id=r question=1", "signature=unchecked");
     }
 
     @Test
@@ -83,6 +83,12 @@ class VerifyCommandTest {
         }
         assertThat(output.toString())
                 .containsSubsequence("the signed digest is " + DIGEST, "no valid certificate", "no trusted key");
+        assertThat(runVerify(forged, "--digest", DIGEST)).isEqualTo(1);
+        assertThat(runVerify(forged, "--digest-only", "--keys", writeKeys())).isEqualTo(1);
+        assertThat(runVerify(forged)).isEqualTo(2);
+        assertThat(output.toString())
+                .contains("without --keys", "--digest-only")
+                .doesNotContain("OK room_id");
     }
 
     @ParameterizedTest
@@ -108,7 +114,8 @@ class VerifyCommandTest {
             assertThat(runVerify(encodeJson(new SignedCertificate(text)), "--keys", writeKeys()))
                     .isEqualTo(1);
         }
-        assertThat(runVerify(encodeJson(signer.signCertificate(CERTIFICATE)))).isEqualTo(2);
+        assertThat(runVerify(encodeJson(signer.signCertificate(CERTIFICATE)), "--digest-only"))
+                .isEqualTo(2);
         for (String keys : List.of("", "null", "{}", "{\"keys\":[{}]}")) {
             Path file = Files.writeString(directory.resolve("jwks.json"), keys);
             assertThat(runVerify(createPage(0, 3), "--keys", file.toString())).isEqualTo(2);
@@ -117,9 +124,9 @@ class VerifyCommandTest {
 
     @Test
     void rejectsMissingPagesAndAnUnexpectedDigest() throws IOException {
-        assertThat(runVerify(createPage(0, 2))).isEqualTo(1);
+        assertThat(runVerify(createPage(0, 2), "--digest-only")).isEqualTo(1);
         assertThat(runVerify(createPage(0, 3), "--digest", "00")).isEqualTo(1);
-        assertThat(runVerify("")).isEqualTo(2);
+        assertThat(runVerify("", "--digest-only")).isEqualTo(2);
         assertThat(output.toString()).contains("pass every page", "--digest=00", "empty");
     }
 
@@ -139,7 +146,8 @@ class VerifyCommandTest {
             """)
     void detectsEachAlteration(String original, String replacement, int expectedExitCode, String expectedMessage)
             throws IOException {
-        assertThat(runVerify(createPage(0, 3).replace(original, replacement))).isEqualTo(expectedExitCode);
+        assertThat(runVerify(createPage(0, 3).replace(original, replacement), "--digest-only"))
+                .isEqualTo(expectedExitCode);
         assertThat(output.toString()).contains(expectedMessage);
     }
 
