@@ -9,6 +9,11 @@
   </parent>
   <artifactId>fairbuzz-cli</artifactId>
 
+  <properties>
+    <!-- .ci/run gives each concurrent run its own file. -->
+    <failsafe.summaryFile>target/failsafe-reports/failsafe-summary.xml</failsafe.summaryFile>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.fairbuzz</groupId>
@@ -63,6 +68,9 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <summaryFile>${failsafe.summaryFile}</summaryFile>
+        </configuration>
         <executions>
           <execution>
             <goals>
