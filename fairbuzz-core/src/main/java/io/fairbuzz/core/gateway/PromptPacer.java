@@ -21,6 +21,7 @@ final class PromptPacer {
     /** The streams with queued prompts, least recently served first. */
     private final LinkedHashSet<ShardStream> streams = new LinkedHashSet<>();
 
+    private final PromptRateLimit rateLimit = new PromptRateLimit();
     private long refusingUntil = Long.MIN_VALUE;
 
     PromptPacer(ServiceClock clock) {
@@ -35,6 +36,9 @@ final class PromptPacer {
 
     /** Sends one group of prompts, and returns false if none can be sent now. */
     boolean sendQueuedPrompts() {
+        if (streams.isEmpty() || !rateLimit.isReady(clock.readClock())) {
+            return false;
+        }
         for (int remainingCount = streams.size(); remainingCount > 0; remainingCount--) {
             ShardStream stream = streams.removeFirst();
             boolean ready = stream.sessions.hasQueuedPrompts()
@@ -43,7 +47,7 @@ final class PromptPacer {
                 if (stream.sessions.getPromptDelayMicros() > OVERLOAD_DELAY_MICROS) {
                     refusingUntil = clock.getServiceTime() + REFUSAL_MICROS;
                 }
-                stream.sessions.sendQueuedPrompts();
+                sendGroup(stream.sessions);
             }
             addStream(stream);
             if (ready) {
@@ -51,6 +55,16 @@ final class PromptPacer {
             }
         }
         return false;
+    }
+
+    private void sendGroup(ShardSessions sessions) {
+        long startedAt = clock.readClock();
+        int sentCount = sessions.sendQueuedPrompts();
+        long queuedCount = sessions.getQueuedPromptCount();
+        for (ShardStream other : streams) {
+            queuedCount += other.sessions.getQueuedPromptCount();
+        }
+        rateLimit.recordGroup(sentCount, startedAt, clock.readClock(), queuedCount);
     }
 
     static boolean isDelayingPrompts(ShardSessions sessions) {

@@ -27,6 +27,7 @@ final class ShardSessions {
     /** Holds at most one prompt for each connection and open question. Times are service times. */
     private final Queue<QueuedPrompts> queuedPrompts = new ArrayDeque<>();
 
+    private int queuedPromptCount;
     private int openQuestionCount;
 
     /** {@code createStamp} takes a room ID and a question number. */
@@ -64,19 +65,26 @@ final class ShardSessions {
         return !queuedPrompts.isEmpty();
     }
 
+    int getQueuedPromptCount() {
+        return queuedPromptCount;
+    }
+
     long getPromptDelayMicros() {
         return queuedPrompts.isEmpty()
                 ? 0
                 : clock.getServiceTime() - queuedPrompts.element().queuedAt();
     }
 
-    /** Sends the oldest group of prompts. Requires {@link #hasQueuedPrompts}. */
-    void sendQueuedPrompts() {
-        sendPrompts(queuedPrompts.remove());
+    /** Sends the oldest group of prompts, and returns its size. Requires {@link #hasQueuedPrompts}. */
+    int sendQueuedPrompts() {
+        QueuedPrompts queued = queuedPrompts.remove();
+        sendPrompts(queued);
+        return queued.recipients().size();
     }
 
     private void sendPrompts(QueuedPrompts queued) {
         queued.question().queuedGroupCount--;
+        queuedPromptCount -= queued.recipients().size();
         for (PrimaryMessage.PromptRecipient recipient : queued.recipients()) {
             PlayerSession session = sessions.get(recipient.handle());
             if (session != null) {
@@ -139,6 +147,7 @@ final class ShardSessions {
         room.lowerCutoff(message.question(), message.cutoffMicros());
         if (!message.recipients().isEmpty()) {
             question.queuedGroupCount++;
+            queuedPromptCount += message.recipients().size();
             queuedPrompts.add(new QueuedPrompts(question, message.recipients(), clock.getServiceTime()));
         }
     }
