@@ -3,6 +3,7 @@ package io.fairbuzz.core.primary;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.timing.LeakyBucket;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -16,10 +17,10 @@ final class CommitPipeline {
     /** An entry costs far more than a record, so records that no room is waiting for are collected for this long. */
     private static final long LAZY_DELAY_MICROS = 40_000;
 
-    /** In a stream of joins, one entry then carries all that arrive within this time. */
+    /** In a stream of joins or rulings, one entry then carries all that arrive within this time. */
     private static final long PACED_INTERVAL_MICROS = 10_000;
 
-    private static final int PACED_BURST_COUNT = 10;
+    private static final int PACED_BURST_COUNT = 3;
 
     /** Further records wait for a commit, which makes entries larger as load grows. */
     private static final int MAX_ENTRIES_IN_FLIGHT = 2;
@@ -52,7 +53,8 @@ final class CommitPipeline {
     private @Nullable BinaryWriter openEntry;
     private long openEntryDueAt;
     private int openEntryJoinCount;
-    private long nextPacedEntryAt = Long.MIN_VALUE;
+    private final LeakyBucket entryRate =
+            new LeakyBucket(PACED_BURST_COUNT * PACED_INTERVAL_MICROS, PACED_INTERVAL_MICROS);
     private long proposedCount;
     private long appliedCount;
 
@@ -108,7 +110,7 @@ final class CommitPipeline {
 
     /** Call for each join. Like {@link #expediteCommit}, unless entries already follow each other faster than the paced interval. */
     void requestPacedCommit() {
-        openEntryDueAt = Math.min(openEntryDueAt, nextPacedEntryAt);
+        openEntryDueAt = Math.min(openEntryDueAt, entryRate.getReadyTime());
         if (openEntry != null && ++openEntryJoinCount == FULL_ENTRY_JOIN_COUNT) {
             appendEntry(openEntry);
         }
@@ -151,8 +153,7 @@ final class CommitPipeline {
         openEntry = null;
         openEntryJoinCount = 0;
         long now = environment.readClock();
-        nextPacedEntryAt = Math.clamp(nextPacedEntryAt, now - PACED_BURST_COUNT * PACED_INTERVAL_MICROS, now)
-                + PACED_INTERVAL_MICROS;
+        entryRate.addCost(now, PACED_INTERVAL_MICROS);
         uncommitted.add(new AppendedEntry(proposedCount, now));
         environment.appendEntry(term, entry.toByteArray());
     }

@@ -231,7 +231,7 @@ final class RoundDriver {
         proposedRanking = ranking;
         LogRecord.Ruling ruling = round.createRuling(ranking, now, isDisturbed());
         pipeline.proposeDecision(ruling, () -> publishRuling(ranking, ruling.evidence()));
-        pipeline.expediteCommit();
+        pipeline.requestPacedCommit();
     }
 
     private void publishRuling(Ranking ranking, CloseEvidence evidence) {
