@@ -280,6 +280,8 @@ public final class PlayerSession {
                     }
                 }
                 detachIfSettled();
+                // Cancels the checks of this response, which would otherwise run while the rooms close.
+                timer.runNow();
                 return;
             }
         }

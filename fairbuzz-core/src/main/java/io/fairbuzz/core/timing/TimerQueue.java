@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 
-/** Reusable timers of one thread. A timer cannot be postponed or cancelled: its action checks what is due, and schedules it again. */
+/** Reusable timers of one thread. A timer may run early: its action checks what is due, and schedules it again. */
 public final class TimerQueue {
     /** The due time of work that precedes all timeouts. */
     public static final long IMMEDIATELY = Long.MIN_VALUE / 2;
@@ -20,6 +20,12 @@ public final class TimerQueue {
 
         private Timer(Runnable action) {
             this.action = action;
+        }
+
+        /** Runs the action in place of the scheduled run. */
+        public void runNow() {
+            dueAt = Timeouts.NEVER;
+            action.run();
         }
 
         public void scheduleNoLaterThan(long time) {
