@@ -25,7 +25,7 @@ public final class Archive {
     /** The version of the keys and values, which the live state and each backup record. */
     public static final int FORMAT_VERSION = 2;
 
-    private static final int PAGES_PER_STEP = 8;
+    private static final int PAGES_PER_STEP = 4;
 
     /** The values that the store lacked at one moment: the live state and the unfinished results. */
     public final class Snapshot {
@@ -64,7 +64,7 @@ public final class Archive {
     private final RoomStore rooms;
     private final RosterStore roster;
 
-    /** Large results, which are stored in steps so that other rooms do not wait. They are read from here until then. */
+    /** Results are stored in steps, after their rulings have been sent. They are read from here until then. */
     private final Queue<ResultWriter> unfinishedWriters = new ArrayDeque<>();
 
     public Archive(KeyValueStore store) {
@@ -146,11 +146,8 @@ public final class Archive {
     public void putRuling(RulingHeader header, QuestionResults results) {
         String roomId = header.summary().roomId();
         int question = header.summary().question();
-        ResultWriter writer = new ResultWriter(header, results);
-        if (!writer.storePages(store::put, PAGES_PER_STEP)) {
-            synchronized (unfinishedWriters) {
-                unfinishedWriters.add(writer);
-            }
+        synchronized (unfinishedWriters) {
+            unfinishedWriters.add(new ResultWriter(header, results));
         }
         store.put(ArchiveKeys.createHeaderKey(roomId, question), header.encode());
     }
@@ -267,7 +264,7 @@ public final class Archive {
     private @Nullable ResultWriter findUnfinishedWriter(RulingHeader header) {
         synchronized (unfinishedWriters) {
             for (ResultWriter writer : unfinishedWriters) {
-                if (writer.header.equals(header)) {
+                if (writer.header.summary().digest().equals(header.summary().digest())) {
                     return writer;
                 }
             }

@@ -60,7 +60,7 @@ final class ShardMetrics {
     void recordRuling(CloseEvidence evidence, long waitMicros, long commitMicros) {
         stages.recordDelay(RoundStages.Stage.COMMIT, commitMicros);
         if (evidence.reason() == CloseEvidence.Reason.ALL_RESPONDED) {
-            stages.recordDelay(RoundStages.Stage.PRIMARY, waitMicros - commitMicros);
+            stages.recordDelay(RoundStages.Stage.PRIMARY, Math.max(0, waitMicros - commitMicros));
         }
         requireNonNull(rulingWaits.get(evidence.reason())).record(waitMicros, TimeUnit.MICROSECONDS);
     }
