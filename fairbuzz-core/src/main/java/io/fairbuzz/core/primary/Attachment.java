@@ -13,6 +13,9 @@ final class Attachment extends ConnectionState {
     final int handle;
     /** The last question whose ruling the connection had at its join, or 0. */
     final int knownRuling;
+
+    /** Whether the connection was welcomed on an earlier stream. */
+    final boolean replayed;
     /** Whether the welcome has been sent, after which the connection gets every prompt and ruling. */
     boolean welcomed;
     /** Whether the connection no longer belongs to its player. Its gateway may not know that yet. */
@@ -28,6 +31,7 @@ final class Attachment extends ConnectionState {
         this.stream = stream;
         this.handle = join.handle();
         this.knownRuling = join.lastRuling();
+        this.replayed = join.welcomed();
         this.tokenExpired = join.tokenLifetimeMicros() <= 0;
     }
 

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a room's rulings and judgements back from the archive, for a joining connection or after a judgement. */
 final class RulingReplay {
+    private static final int MAX_MISSED_RULING_COUNT = 8;
+
     /** What all connections receive of one question. {@code notice} is null without judgements. */
     private record SharedParts(
             RulingHeader header,
@@ -47,9 +49,19 @@ final class RulingReplay {
     void appendLastRuling(Player player, Attachment attachment) {
         Room room = requireNonNull(state.findRoom(roomId));
         int question = player.spectator ? room.getLastRuled() : state.findLastRuledQuestion(room, player.id);
-        if (question == 0) {
-            return;
+        // A connection that stayed open is owed every ruling that was published while it had no stream.
+        int firstMissed = attachment.replayed
+                ? Math.max(attachment.knownRuling + 1, question - MAX_MISSED_RULING_COUNT)
+                : question;
+        for (int missed = firstMissed; missed < question; missed++) {
+            appendRuling(player, attachment, missed);
         }
+        if (question > 0) {
+            appendRuling(player, attachment, question);
+        }
+    }
+
+    private void appendRuling(Player player, Attachment attachment, int question) {
         SharedParts parts =
                 cachedParts != null && cachedParts.header().summary().question() == question
                         ? cachedParts
