@@ -214,10 +214,12 @@ final class AnswerRecorder {
         }
     }
 
-    /** A new connection has too few samples for the server to accept a long round trip as usual. */
+    /** A new, stalled or cheating connection has too few timely samples for the server to accept a long round trip as usual. */
     private boolean hadEstablishedConnection() {
         long sinceAt = question.record.sentAt - Fault.RECOVERY_MICROS;
-        return player.hadOneConnection(sinceAt, record.replyReadAt == 0 ? simulator.getTime() : record.replyReadAt)
+        return player.cheat == Cheat.NONE
+                && player.link.sumStallMicros(0, sinceAt) == 0
+                && player.hadOneConnection(sinceAt, record.replyReadAt == 0 ? simulator.getTime() : record.replyReadAt)
                 && player.sockets.stream()
                         .anyMatch(socket -> socket.welcomedAt < sinceAt
                                 && socket.closedAt > sinceAt
