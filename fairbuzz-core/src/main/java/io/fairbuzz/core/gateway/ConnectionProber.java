@@ -82,7 +82,7 @@ final class ConnectionProber {
 
     /** Lets a prompt stand in for a ping, which keeps pings out of the burst of answers, unless the last ping is old. */
     void postponePing(long promptSentAt, int handle) {
-        if (promptSentAt - lastPingAt < 4 * intervalMicros && !controlPings.isUnconfirmed()) {
+        if (promptSentAt - lastPingAt < 4 * intervalMicros && !controlPings.needsConfirmation()) {
             nextPingAt =
                     Math.max(nextPingAt, PingSchedule.computeTimeAfterPrompt(promptSentAt, intervalMicros, handle));
         }
@@ -90,7 +90,7 @@ final class ConnectionProber {
 
     /** Pings a slow connection often until its usual round trip is confirmed. Returns the time of the next ping. */
     long expediteConfirmation() {
-        if (controlPings.isUnconfirmed()) {
+        if (controlPings.needsConfirmation()) {
             nextPingAt = Math.min(nextPingAt, lastPingAt + CONFIRMATION_INTERVAL_MICROS);
         }
         return nextPingAt;

@@ -11,7 +11,9 @@ final class ControlPings {
     /** Samples within this time may all have met one handoff, which would let a false report pass. */
     private static final long MAX_SPIKE_MICROS = 2_500_000;
     /** The longest usual round trip that such samples establish. */
-    private static final long MAX_UNCONFIRMED_MICROS = 120_000;
+    private static final long MAX_UNCONFIRMED_MICROS = 60_000;
+    /** From this round trip, that limit can flag an honest player. */
+    private static final long SLOW_ROUND_TRIP_MICROS = 110_000;
 
     private static final int PERIOD_COUNT = 6;
     /** Longer than a spike, so that a spike cannot raise the samples of all periods. */
@@ -36,7 +38,7 @@ final class ControlPings {
         return !pending
                 && (responseAwaited
                         || sampleCount < MIN_SAMPLE_COUNT
-                        || isUnconfirmed()
+                        || needsConfirmation()
                         || id - lastId >= REFRESH_PERIOD);
     }
 
@@ -57,7 +59,7 @@ final class ControlPings {
         if (arrivedLatest - arrivedEarliest + sentLatest - sentEarliest <= 2 * ARRIVAL_RESOLUTION_MICROS) {
             addSample(
                     Math.min(arrivedLatest, arrivedEarliest + ARRIVAL_RESOLUTION_MICROS) - sentLatest, arrivedEarliest);
-        } else if (isUnconfirmed() && arrivedEarliest - sentLatest > getMinSampleMicros() * 3 / 4) {
+        } else if (needsConfirmation() && arrivedEarliest - sentLatest > getMinSampleMicros() * 3 / 4) {
             // Too uncertain to measure the link, but it shows that the link is still slow.
             addSample(getMinSampleMicros(), arrivedEarliest);
         }
@@ -77,11 +79,11 @@ final class ControlPings {
 
     /** Returns the shortest round trip of the last one or two minutes, or 0 without a sample. */
     long getUsualRoundTripMicros() {
-        return isUnconfirmed() ? MAX_UNCONFIRMED_MICROS : getMinSampleMicros();
+        return confirmed ? getMinSampleMicros() : Math.min(getMinSampleMicros(), MAX_UNCONFIRMED_MICROS);
     }
 
-    boolean isUnconfirmed() {
-        return !confirmed && getMinSampleMicros() > MAX_UNCONFIRMED_MICROS;
+    boolean needsConfirmation() {
+        return !confirmed && getMinSampleMicros() > SLOW_ROUND_TRIP_MICROS;
     }
 
     private long getMinSampleMicros() {

@@ -18,6 +18,7 @@ public final class ConnectionClock {
     private long silentUntil = Long.MIN_VALUE;
 
     private long pathProvedAt = Timeouts.NEVER;
+    private long silentSince;
     private boolean sampled;
     private boolean countedAsSilent;
 
@@ -73,6 +74,7 @@ public final class ConnectionClock {
     public long checkSilence() {
         if (!isSilent() && gatewayClock.getDrainedAt() > overdueAt) {
             silentUntil = Timeouts.NEVER;
+            silentSince = gatewayClock.getDrainedAt();
             countedAsSilent = true;
             gatewayClock.silenceMonitor.addSilentConnection(
                     roomId + playerId, probedAt, sampled, gatewayClock.getDrainedAt());
@@ -100,7 +102,10 @@ public final class ConnectionClock {
     /** Returns whether the connection is silent, and either others are heard or its reconnect allowance is used up. */
     public boolean isSilenceConfirmed() {
         long drainedAt = gatewayClock.getDrainedAt();
-        return isSilent() && (drainedAt > getAllowanceEnd() || gatewayClock.silenceMonitor.wasReachable(drainedAt));
+        // Other connections that the same disturbance has hit need time to become overdue too.
+        boolean compared = drainedAt - silentSince > SilenceMonitor.MAX_FRAME_GAP_MICROS
+                && gatewayClock.silenceMonitor.wasReachable(drainedAt);
+        return isSilent() && (drainedAt > getAllowanceEnd() || compared);
     }
 
     /** Returns the earliest time at which {@code durationMicros} will have elapsed from {@code since}. */

@@ -14,7 +14,7 @@ public final class SilenceMonitor {
     public static final long COMPARISON_INTERVAL_MICROS = 100_000;
 
     private static final int COMPARISON_PING_COUNT = 24;
-    private static final long MAX_FRAME_GAP_MICROS = 250_000;
+    static final long MAX_FRAME_GAP_MICROS = 250_000;
     /** Every responsive connection sends a frame within this time. */
     private static final long HEARING_TIMEOUT_MICROS =
             Timeouts.MAX_PING_INTERVAL_MICROS + Timeouts.FRAME_GAP_MARGIN_MICROS + Timeouts.SLOW_LINK_MICROS;
@@ -59,6 +59,9 @@ public final class SilenceMonitor {
     private int totalSilencePlayerCount;
     private long totalSilenceSince;
     private long totalSilenceDetectedAt;
+// The last long interval without any frame, which each gateway records at its next ticks.
+private long endedGapSince;
+private long endedGapUntil = Long.MIN_VALUE;
 
     private volatile long lastFrameAt = Long.MIN_VALUE / 2;
     private volatile long comparingUntil = Long.MIN_VALUE;
@@ -108,6 +111,11 @@ public final class SilenceMonitor {
     public synchronized void assessSilence(long frameAt, int sampleCount, long drainedAt, PathClock silenceClock) {
         int silentCount = silentCountsByPlayer.size();
         if (frameAt > lastFrameAt) {
+if (totalSilencePlayerCount > 0 && frameAt - totalSilenceSince > Timeouts.SLOW_LINK_MICROS) {
+// On slow links, a stall can end just after the first reply has become overdue.
+endedGapSince = totalSilenceSince;
+endedGapUntil = frameAt;
+}
             lastFrameAt = frameAt;
             totalSilencePlayerCount = silentCount;
             totalSilenceSince = frameAt;
@@ -132,7 +140,10 @@ public final class SilenceMonitor {
         } else {
             reception = partialSince == Timeouts.NEVER ? Reception.NORMAL : Reception.PARTIAL;
         }
-        long disturbedSince = Math.min(partialSince, totalSilence ? totalSilenceSince : Timeouts.NEVER);
+        if (drainedAt - MAX_FRAME_GAP_MICROS < endedGapUntil) {
+silenceClock.recordDisturbance(endedGapSince, Math.max(endedGapUntil, drainedAt));
+}
+long disturbedSince = Math.min(partialSince, totalSilence ? totalSilenceSince : Timeouts.NEVER);
         if (disturbedSince < drainedAt) {
             silenceClock.recordDisturbance(disturbedSince, drainedAt);
         }
