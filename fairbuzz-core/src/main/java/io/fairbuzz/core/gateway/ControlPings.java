@@ -15,6 +15,10 @@ final class ControlPings {
     /** From this round trip, that limit can flag an honest player. */
     private static final long SLOW_ROUND_TRIP_MICROS = 110_000;
 
+    /** The part of a link's mean jitter that counts as usual. */
+    private static final long MAX_USUAL_JITTER_MICROS = 25_000;
+
+    private static final int MEAN_SAMPLE_COUNT = 4;
     private static final int PERIOD_COUNT = 6;
     /** Longer than a spike, so that a spike cannot raise the samples of all periods. */
     private static final long PERIOD_MICROS = 10_000_000;
@@ -22,6 +26,7 @@ final class ControlPings {
     /** The shortest sample of each of the last periods that have one, as a ring. */
     private final long[] periodMinimaMicros = new long[PERIOD_COUNT];
 
+    private long meanMicros;
     private long firstSampleAt;
     private boolean confirmed;
     private int periodCount;
@@ -68,6 +73,7 @@ final class ControlPings {
 
     private void addSample(long sampleMicros, long now) {
         firstSampleAt = sampleCount++ == 0 ? sentLatest : firstSampleAt;
+        meanMicros += (sampleMicros - meanMicros) / Math.min(sampleCount, MEAN_SAMPLE_COUNT);
         confirmed |= sampleCount >= MIN_SAMPLE_COUNT && now - firstSampleAt > MAX_SPIKE_MICROS;
         if (now > periodEndsAt) {
             periodEndsAt = now + PERIOD_MICROS;
@@ -77,9 +83,12 @@ final class ControlPings {
         periodMinimaMicros[index] = Math.clamp(sampleMicros, 0, periodMinimaMicros[index]);
     }
 
-    /** Returns the shortest round trip of the last one or two minutes, or 0 without a sample. */
+    /** Returns the shortest round trip of the last one or two minutes plus the usual jitter, or 0 without a sample. */
     long getUsualRoundTripMicros() {
-        return confirmed ? getMinSampleMicros() : Math.min(getMinSampleMicros(), MAX_UNCONFIRMED_MICROS);
+        long minMicros = getMinSampleMicros();
+        return confirmed
+                ? Math.clamp(meanMicros, minMicros, minMicros + MAX_USUAL_JITTER_MICROS)
+                : Math.min(minMicros, MAX_UNCONFIRMED_MICROS);
     }
 
     boolean needsConfirmation() {

@@ -24,8 +24,6 @@ public record AnswerTiming(
         boolean resumed,
         boolean disturbed)
         implements Encodable {
-    /** A replica that was cut off at the opening knows the age too roughly to verify a time between its bounds. */
-    private static final long MAX_AGE_UNCERTAINTY_MICROS = 750_000;
 
     /** For an answer on a connection that has not had the prompt. */
     public static final AnswerTiming UNMEASURED =
@@ -43,11 +41,7 @@ public record AnswerTiming(
         long wallMicros = maxRoundTripMicros;
         if (wallMicros == Durations.UNKNOWN || rejoined) {
             wallMicros = age.getMaxMicros(arrivedLatest);
-            if (wallMicros - minAgeMicros > MAX_AGE_UNCERTAINTY_MICROS
-                    && reactionMicros > minAgeMicros
-                    && reactionMicros <= wallMicros) {
-                wallMicros = Durations.UNKNOWN;
-            }
+
         } else if (age.inherited()) {
             // The earlier primary may have sent the prompt to a second connection first.
             wallMicros = Math.max(wallMicros, minAgeMicros);

@@ -59,9 +59,9 @@ public final class SilenceMonitor {
     private int totalSilencePlayerCount;
     private long totalSilenceSince;
     private long totalSilenceDetectedAt;
-// The last long interval without any frame, which each gateway records at its next ticks.
-private long endedGapSince;
-private long endedGapUntil = Long.MIN_VALUE;
+    // The last long interval without any frame, which each gateway records at its next ticks.
+    private long endedGapSince;
+    private long endedGapUntil = Long.MIN_VALUE;
 
     private volatile long lastFrameAt = Long.MIN_VALUE / 2;
     private volatile long comparingUntil = Long.MIN_VALUE;
@@ -111,11 +111,11 @@ private long endedGapUntil = Long.MIN_VALUE;
     public synchronized void assessSilence(long frameAt, int sampleCount, long drainedAt, PathClock silenceClock) {
         int silentCount = silentCountsByPlayer.size();
         if (frameAt > lastFrameAt) {
-if (totalSilencePlayerCount > 0 && frameAt - totalSilenceSince > Timeouts.SLOW_LINK_MICROS) {
-// On slow links, a stall can end just after the first reply has become overdue.
-endedGapSince = totalSilenceSince;
-endedGapUntil = frameAt;
-}
+            if (totalSilencePlayerCount > 0 && frameAt - totalSilenceSince > Timeouts.SLOW_LINK_MICROS) {
+                // On slow links, a stall can end just after the first reply has become overdue.
+                endedGapSince = totalSilenceSince;
+                endedGapUntil = frameAt;
+            }
             lastFrameAt = frameAt;
             totalSilencePlayerCount = silentCount;
             totalSilenceSince = frameAt;
@@ -141,9 +141,9 @@ endedGapUntil = frameAt;
             reception = partialSince == Timeouts.NEVER ? Reception.NORMAL : Reception.PARTIAL;
         }
         if (drainedAt - MAX_FRAME_GAP_MICROS < endedGapUntil) {
-silenceClock.recordDisturbance(endedGapSince, Math.max(endedGapUntil, drainedAt));
-}
-long disturbedSince = Math.min(partialSince, totalSilence ? totalSilenceSince : Timeouts.NEVER);
+            silenceClock.recordDisturbance(endedGapSince, Math.max(endedGapUntil, drainedAt));
+        }
+        long disturbedSince = Math.min(partialSince, totalSilence ? totalSilenceSince : Timeouts.NEVER);
         if (disturbedSince < drainedAt) {
             silenceClock.recordDisturbance(disturbedSince, drainedAt);
         }

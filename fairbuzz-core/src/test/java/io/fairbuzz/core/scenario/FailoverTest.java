@@ -335,6 +335,8 @@ class FailoverTest {
         shard.advanceMillis(1000);
         shard.restartFromSnapshot();
         shard.advanceMillis(11_800);
+
+        assertThat(reloaded.ruling.summary().winnerVerified()).isFalse();
         assertThat(reloaded.frames).containsExactly("welcome", "ruling 1 winner=first NO_ANSWER");
     }
 
