@@ -3,8 +3,10 @@ info:
   title: Fairbuzz host API
   version: "1"
   description: >-
-    Every node serves every route. A request with an unknown field gets 400, and null in an optional request field means absent.
-    protocol.md describes the players' WebSocket at /v1/play.
+    Every node serves every route, and a write returns once it is durable. A request body is one JSON object of at most
+    1 MiB. An unknown field gets 400, and null or an empty list in an optional field means absent. String lengths are in
+    bytes of UTF-8. A list ends only with a null next. protocol.md describes rulings, evidence, the feed and the
+    players' WebSocket at /v1/play.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: http://127.0.0.1:7400
@@ -51,6 +53,7 @@ paths:
     delete:
       operationId: deleteRoom
       summary: Close a room and delete its data
+      description: Needs the last question's ruling. Later backups omit the room's data; earlier ones keep it.
       responses:
         "204": {description: Every route of the room now returns 410.}
         default: {$ref: "#/components/responses/Problem"}
@@ -60,6 +63,7 @@ paths:
     post:
       operationId: closeRoom
       summary: End all connections and make every outcome final
+      description: Needs the last question's ruling. All further changes are refused.
       responses:
         "204": {description: The room is closed.}
         default: {$ref: "#/components/responses/Problem"}
@@ -84,6 +88,7 @@ paths:
     delete:
       operationId: removePlayer
       summary: End a player's connections and release the seat
+      description: The token stays valid.
       responses:
         "204": {description: The player is removed.}
         default: {$ref: "#/components/responses/Problem"}
@@ -94,6 +99,7 @@ paths:
     put:
       operationId: banPlayer
       summary: Remove a player and refuse later joins
+      description: Bound answers stand.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ReasonRequest"}}}
@@ -110,6 +116,7 @@ paths:
     post:
       operationId: openQuestions
       summary: Open one question in many rooms
+      description: The body may take 20 MiB over all rooms. Check the status of each result.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BulkOpenRequest"}}}
@@ -153,6 +160,7 @@ paths:
     put:
       operationId: openQuestion
       summary: Open the room's next question
+      description: Questions count from 1, and each needs the ruling of the one before.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Question"}}}
@@ -228,6 +236,10 @@ paths:
     get:
       operationId: getCertificate
       summary: Read the signed digest, body, judgements and winner
+      description: >-
+        The JWS has alg EdDSA, typ fairbuzz-certificate and the kid of a published key. Its payload has room_id,
+        question, digest, body (null if release 0.1.0 ruled it), judgements, voided and winner. It is signed when read;
+        of two certificates, the one with more judgements is newer.
       responses:
         "200":
           description: The certificate of the current outcome.
@@ -274,11 +286,11 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
         - name: replica
           in: query
-          description: Answer at once from this node's own store, with 200 or 503.
+          description: Answer at once from this node's own store, with 200 or 503. Needs no quorum, but may lag behind a deletion.
           schema: {type: string, enum: [local]}
       responses:
         "200":
-          description: One page of the ruling. The same URL always returns the same bytes.
+          description: One page of the ruling. The same URL returns the same bytes from every node, until the room is deleted.
           content: {application/json: {schema: {$ref: "#/components/schemas/Ruling"}}}
         "202":
           description: The question is still collecting answers.
@@ -364,6 +376,7 @@ paths:
     get:
       operationId: getClusterStatus
       summary: Read the state of all nodes and shards
+      description: Probes up to 32 nodes whose heartbeat is late, so with a frozen node it takes up to 5 s.
       responses:
         "200":
           description: The status.
@@ -448,7 +461,7 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     PlayerId:
-      description: 1 to 64 bytes of UTF-8 without control characters, compared exactly.
+      description: 1 to 64 bytes of UTF-8 without control characters, compared exactly. Not "." or "..".
       type: string
       minLength: 1
       maxLength: 64
@@ -460,11 +473,15 @@ components:
       description: min_allowance_ms must not exceed max_link_delay_ms.
       type: object
       properties:
-        min_allowance_ms: {type: integer, minimum: 0, maximum: 30000, default: 1000}
-        max_link_delay_ms: {type: integer, minimum: 0, maximum: 30000, default: 3000}
+        min_allowance_ms: {type: integer, minimum: 0, maximum: 30000, default: 1000,
+          description: "The least link delay for which the room waits for a silent player."}
+        max_link_delay_ms: {type: integer, minimum: 0, maximum: 30000, default: 3000,
+          description: "The longest link delay that the room waits for or accepts."}
         name: {type: string, minLength: 1, maxLength: 128}
-        retention_s: {type: integer, minimum: 10, maximum: 315360000}
-        idempotency_key: {type: string, minLength: 1, maxLength: 128}
+        retention_s: {type: integer, minimum: 10, maximum: 315360000,
+          description: "Deletes the room after this long with a primary but no seat or change. Default: storage.retention_s."}
+        idempotency_key: {type: string, minLength: 1, maxLength: 128,
+          description: "Requests with equal keys create one room, and must have equal bodies."}
     CreatedRoom:
       type: object
       required: [room_id]
@@ -510,12 +527,18 @@ components:
       required: [prompt]
       properties:
         prompt: {description: "Any JSON value of at most 16,384 bytes and 32 levels, passed to players untouched."}
-        answer_window_ms: {type: integer, minimum: 100, maximum: 120000, default: 10000}
-        min_reaction_ms: {type: integer, minimum: 0, maximum: 120000, default: 100}
-        correct_choices: {type: array, maxItems: 1000, items: {type: string, maxLength: 128}}
+        answer_window_ms: {type: integer, minimum: 100, maximum: 120000, default: 10000,
+          description: "The longest reaction, on each player's own clock."}
+        min_reaction_ms: {type: integer, minimum: 0, maximum: 120000, default: 100,
+          description: "A shorter reaction is a false start. At most answer_window_ms."}
+        correct_choices: {type: array, maxItems: 1000, items: {type: string, maxLength: 128},
+          description: "Only these can win. Players never receive the list."}
         close_after: {$ref: "#/components/schemas/CloseAfter"}
-        excluded_players: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/PlayerId"}}
+        excluded_players: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/PlayerId"},
+          description: "They get the prompt with eligible false, and the ruling."}
     CloseAfter:
+      description: >-
+        Buzzer mode. The cutoff falls to the answer_count-th fastest accepted, correct reaction plus trailing_ms.
       type: object
       required: [answer_count, trailing_ms]
       properties:
@@ -814,7 +837,8 @@ components:
         http_url: {type: string}
         machine: {type: string}
         zone: {type: string}
-        state: {type: string, enum: [up, starting, down, draining, drained, unreachable, unknown]}
+        state: {type: string, enum: [up, starting, down, draining, drained, unreachable, unknown],
+          description: "unreachable: no reply to the probe. down: stopped, or silent for 5 heartbeats. unknown: not probed."}
         replica_count: {type: integer}
         leader_count: {type: integer}
         player_count: {type: integer}
@@ -825,7 +849,8 @@ components:
       required: [shard, state, leader, read_only, player_count, replicas]
       properties:
         shard: {type: integer}
-        state: {type: string, enum: [healthy, moving, degraded, unavailable, unknown]}
+        state: {type: string, enum: [healthy, moving, degraded, unavailable, unknown],
+          description: "moving: a replica is being added or removed. degraded: one is absent or recovering. unavailable: no leader or no majority."}
         leader: {type: [string, "null"]}
         read_only: {type: boolean}
         player_count: {type: integer}
@@ -861,6 +886,10 @@ components:
         status: {type: integer}
         detail: {type: string}
         code:
+          description: >-
+            Match on this, not on detail. The status is 400 for invalid_*, 401 for unauthorized, 403 for read_only_key,
+            404 for *_not_found, 405 for method_not_allowed, 410 for room_deleted and not_in_backup, 413 for too_large,
+            429 for overloaded, 500 for internal_error, 503 for unavailable, and otherwise 409.
           type: string
           enum: [invalid_request, invalid_json, invalid_field, unauthorized, read_only_key, route_not_found,
             room_not_found, question_not_found, feed_not_found, node_not_found, method_not_allowed, body_differs,

@@ -40,7 +40,7 @@ public record ClusterDirectory(Path path) {
         Files.setPosixFilePermissions(getKeysDirectory(), PosixFilePermissions.fromString("rwx------"));
         CertificateAuthority.generate().save(getKeysDirectory());
         KeyFile.generate().write(getKeysDirectory().resolve(ClientSecurityConfig.KEYS_FILE_NAME));
-        writeSettings(getConfigFile(), "Shared by all nodes. docs/cluster.md describes the keys.", settings);
+        writeSettings(getConfigFile(), "Shared by all nodes. docs/operations.md describes the keys.", settings);
     }
 
     public String readApiKey() throws IOException {

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 
-/** Faults that other quiz products have shipped; docs/testing.md lists them. */
+/** Faults that other quiz products have shipped. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class QuizFaultsIT extends QuizFixture {
     @Test
