@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The sending end of a gateway's stream to one shard's primary; see {@link GatewayPacket}. */
 final class StreamSender {
     /** A primary handles a batch without serving other rooms. */
-    private static final int MAX_BATCH_MESSAGES = 512;
+    private static final int MAX_BATCH_MESSAGES = 256;
     /** A submission that is older no longer counts as a backlog, so that a lost reply cannot hold back prompts for ever. */
     private static final long MAX_REPLY_DELAY_MICROS = 5_000_000;
 

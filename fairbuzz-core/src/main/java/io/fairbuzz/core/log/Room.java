@@ -11,14 +11,12 @@ import io.fairbuzz.core.model.RoomSettings;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state of a room. Only {@link ShardState} changes it. */
 public final class Room {
-    final Map<String, Seat> seats = new LinkedHashMap<>();
+    final PlayerMap<Seat> seats = new PlayerMap<>();
     RoomHeader header;
 
     @Nullable
@@ -69,7 +67,7 @@ public final class Room {
     }
 
     public Collection<Seat> getSeats() {
-        return Collections.unmodifiableCollection(seats.values());
+        return Collections.unmodifiableCollection(seats);
     }
 
     public @Nullable Seat findSeat(String playerId) {
@@ -95,7 +93,7 @@ public final class Room {
 
     /** Returns the present state, which any thread may encode. */
     Encodable captureState() {
-        List<Seat> capturedSeats = new ArrayList<>(seats.values());
+        List<Seat> capturedSeats = new ArrayList<>(seats);
         Question capturedQuestion = openQuestion == null ? null : openQuestion.copy();
         return writer -> writer.writeString(id).writeList(capturedSeats).writeOptional(capturedQuestion);
     }

@@ -78,12 +78,7 @@ public final class ShardState {
         return switch (record) {
             case LogRecord.CreateRoom create -> lifecycle.createRoom(create);
             case LogRecord.SeatPlayer seat -> updateRoom(seat.roomId(), room -> seatPlayer(room, seat));
-            case LogRecord.MarkPresence mark ->
-                updateRoom(
-                        mark.roomId(),
-                        room -> room.seats.computeIfPresent(
-                                        mark.playerId(), (_, seat) -> seat.withPresence(mark.away(), mark.hedged()))
-                                != null);
+            case LogRecord.MarkPresence mark -> updateRoom(mark.roomId(), room -> markPresence(room, mark));
             case LogRecord.UnseatPlayer unseat ->
                 updateRoom(unseat.roomId(), room -> unseatPlayer(room, unseat.playerId()));
             case LogRecord.OpenQuestion open -> updateRoom(open.roomId(), room -> openQuestion(room, open));
@@ -183,7 +178,7 @@ public final class ShardState {
 
     /** Stores what format 1 held only in the live state. */
     private void migrateRoom(Room room) {
-        room.seats.keySet().forEach(playerId -> archive.getRoster().markJoined(room.getId(), playerId));
+        room.seats.forEach(seat -> archive.getRoster().markJoined(room.getId(), seat.playerId()));
         if (room.openQuestion != null) {
             archive.putQuestionBody(room.getId(), room.openQuestion.getNumber(), room.openQuestion.getSettings());
         }
@@ -238,16 +233,31 @@ public final class ShardState {
 
     private boolean seatPlayer(Room room, LogRecord.SeatPlayer record) {
         archive.getRoster().markJoined(room.getId(), record.playerId());
-        room.seats.compute(
+        Seat seat = room.seats.get(record.playerId());
+        room.seats.put(
                 record.playerId(),
-                (playerId, seat) -> seat == null
-                        ? new Seat(playerId, room.getLastQuestion() + 1, record.sessionHash(), List.of(), false, false)
+                seat == null
+                        ? new Seat(
+                                record.playerId(),
+                                room.getLastQuestion() + 1,
+                                record.sessionHash(),
+                                List.of(),
+                                false,
+                                false)
                         : seat.withSession(record.sessionHash()));
         return true;
     }
 
+    private static boolean markPresence(Room room, LogRecord.MarkPresence mark) {
+        Seat seat = room.seats.get(mark.playerId());
+        if (seat != null) {
+            room.seats.put(mark.playerId(), seat.withPresence(mark.away(), mark.hedged()));
+        }
+        return seat != null;
+    }
+
     private boolean unseatPlayer(Room room, String playerId) {
-        Seat seat = room.seats.remove(playerId);
+        Seat seat = room.seats.removePlayer(playerId);
         if (seat != null && seat.firstQuestion() <= room.getLastQuestion()) {
             archive.putDeparture(room.getId(), playerId, room.getLastQuestion());
         }
@@ -258,7 +268,7 @@ public final class ShardState {
         if (room.isClosed() || room.openQuestion != null || open.question() != room.getLastRuled() + 1) {
             return false;
         }
-        room.openQuestion = Question.open(open.question(), open.settings(), room.seats.values());
+        room.openQuestion = Question.open(open.question(), open.settings(), room.seats);
         archive.putQuestionBody(room.getId(), open.question(), open.settings());
         return true;
     }

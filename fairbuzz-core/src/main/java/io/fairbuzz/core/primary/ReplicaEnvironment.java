@@ -38,7 +38,7 @@ public interface ReplicaEnvironment {
 
     /** Returns how many players one step of a ranking or fan-out handles. The other rooms are served between steps. */
     default int getStepPlayerCount() {
-        return 2048;
+        return 1024;
     }
 
     /** Returns for how much longer to delay work that no player waits for, and that has been ready since {@code readyAt}. */

@@ -1,6 +1,7 @@
 package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.PlayerMap;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.model.DisconnectReason;
@@ -33,7 +34,7 @@ final class Roster {
     private final ServiceClock clock;
     private final TimerQueue timers;
     private final ShardMonitor monitor;
-    private final Map<String, Player> players = new LinkedHashMap<>();
+    private final PlayerMap<Player> players = new PlayerMap<>();
     private final Set<Player> spectators = new LinkedHashSet<>();
     private final Map<GatewayStream, Integer> connectionCountsByStream = new LinkedHashMap<>();
     private Consumer<Player> presenceListener = _ -> {};
@@ -67,7 +68,7 @@ final class Roster {
 
     /** Returns a snapshot of the players and then the spectators. */
     List<Player> listMembers() {
-        List<Player> members = new ArrayList<>(players.values());
+        List<Player> members = new ArrayList<>(players);
         members.addAll(spectators);
         return members;
     }
@@ -179,7 +180,7 @@ final class Roster {
         if (player.spectator) {
             spectators.remove(player);
         } else {
-            players.remove(player.id);
+            players.removePlayer(player.id);
             monitor.addPresentPlayers(player.away ? 0 : -1);
             pipeline.proposeRecord(new LogRecord.UnseatPlayer(roomId, player.id));
         }

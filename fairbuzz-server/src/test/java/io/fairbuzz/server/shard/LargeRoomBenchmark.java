@@ -45,7 +45,7 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
     private static final int GATEWAY_COUNT = 16;
     private static final int PLAYER_COUNT = 100_000;
     /** The largest batch that a gateway sends. */
-    private static final int BATCH_SIZE = 512;
+    private static final int BATCH_SIZE = 256;
 
     private static final int RUN_COUNT = 5;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
