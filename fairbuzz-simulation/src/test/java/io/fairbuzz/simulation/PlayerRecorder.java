@@ -26,6 +26,7 @@ final class PlayerRecorder {
     private Interruption.Cause reconnectCause = Interruption.Cause.ABSENCE;
 
     private long reconnectStartedAt;
+    private long abandonedMicros;
 
     /** A stall longer than {@code max_link_delay_ms} whose end the service may not know of, or null. */
     private Interruption outage;
@@ -81,14 +82,12 @@ final class PlayerRecorder {
 
     /** Starts an interruption, which the next welcome ends. */
     void recordDisconnect(Interruption.Cause cause) {
-        if (reconnectCause != Interruption.Cause.ABSENCE) {
-            // After a silent loss, the server sees no close.
-            Interruption.Cause nextCause =
-                    reconnectCause == Interruption.Cause.SILENT_LOSS && cause == Interruption.Cause.CLOSE
-                            ? reconnectCause
-                            : cause;
+        if (reconnectCause == Interruption.Cause.SILENT_LOSS && cause != Interruption.Cause.ABSENCE) {
+            // The server sees one silence.
+            abandonedMicros = simulator.getTime() - reconnectStartedAt;
+        } else if (reconnectCause != Interruption.Cause.ABSENCE) {
             endReconnection(simulator.getTime() - reconnectStartedAt);
-            reconnectCause = nextCause;
+            reconnectCause = cause;
             reconnectStartedAt = simulator.getTime();
         }
     }
@@ -177,7 +176,12 @@ final class PlayerRecorder {
             long rttMicros =
                     link.kind.maxRoundTripMicros + link.sumStallMicros(reconnectStartedAt, simulator.getTime());
             record.interruptions.add(new Interruption(
-                    reconnectCause, reconnectStartedAt, simulator.getTime(), injectedMicros, rttMicros));
+                    reconnectCause,
+                    reconnectStartedAt,
+                    simulator.getTime(),
+                    abandonedMicros + injectedMicros,
+                    rttMicros));
+            abandonedMicros = 0;
             reconnectCause = null;
         }
     }
