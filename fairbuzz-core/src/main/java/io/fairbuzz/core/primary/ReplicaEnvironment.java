@@ -29,7 +29,7 @@ public interface ReplicaEnvironment {
     /** Returns a random number that changes whenever {@link #readClock} may have another origin. */
     long getClockId();
 
-    /** Returns the node that this replica believes to be the leader. */
+    /** Returns the leader as last known to this replica. */
     @Nullable
     String findLeader();
 
