@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
     private @Nullable WebSocketClientHandshaker handshaker;
 
     private @Nullable ChannelHandlerContext context;
+    private @Nullable Future<?> dial;
     private boolean closed;
 
     WebSocketConnection(WebSocketConnector connector, URI endpoint, Listener listener) {
@@ -40,6 +42,11 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
         this.listener = listener;
         this.handshaker = WebSocketClientHandshakerFactory.newHandshaker(
                 endpoint, WebSocketVersion.V13, null, false, EmptyHttpHeaders.INSTANCE, MAX_MESSAGE_BYTES);
+    }
+
+    /** {@link #close} cancels {@code dial}, whose socket would otherwise stay open until the connect timeout. */
+    void setDial(Future<?> dial) {
+        this.dial = dial;
     }
 
     public boolean isOpen() {
@@ -85,11 +92,14 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
                 context.writeAndFlush(new CloseWebSocketFrame(closeCode, ""));
             }
             context.close();
+        } else if (dial != null) {
+            dial.cancel(false);
         }
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        dial = null;
         this.context = context;
     }
 

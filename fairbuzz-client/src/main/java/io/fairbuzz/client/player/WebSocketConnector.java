@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -96,8 +97,10 @@ public final class WebSocketConnector implements Connector {
                         .addLast(HANDLER_NAME, connection);
             }
         };
-        new Dialer(bootstrap, uri, tlsContext, initializer).openChannel().addListener(future -> {
-            if (!future.isSuccess()) {
+        Future<Channel> dial = new Dialer(bootstrap, uri, tlsContext, initializer).openChannel();
+        connection.setDial(dial);
+        dial.addListener(future -> {
+            if (!future.isSuccess() && !future.isCancelled()) {
                 eventLoop.execute(() -> connection.handleFailure(future.cause()));
             }
         });
