@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlayerMap<V> extends AbstractCollection<V> {
     private static final int SEGMENT_BITS = 6;
+    private static final int SEGMENT_COUNT = 1 << SEGMENT_BITS;
     private static final int MAX_UNSEGMENTED_SIZE = 2048;
 
     /** An entry's index in {@link #values} and {@link #slots}. */
@@ -48,8 +49,9 @@ public final class PlayerMap<V> extends AbstractCollection<V> {
         getSegment(playerId).put(playerId, slot);
         if (++size > MAX_UNSEGMENTED_SIZE && segments.size() == 1) {
             Map<String, Slot> slotsByPlayer = segments.getFirst();
-            segments = Stream.<Map<String, Slot>>generate(HashMap::new)
-                    .limit(1 << SEGMENT_BITS)
+            // Load factors from 0.5 to 1 keep the segments from resizing together.
+            segments = IntStream.range(0, SEGMENT_COUNT)
+                    .<Map<String, Slot>>mapToObj(index -> new HashMap<>(16, 0.5f + 0.5f * index / SEGMENT_COUNT))
                     .toList();
             slotsByPlayer.forEach((key, moved) -> getSegment(key).put(key, moved));
         }

@@ -1,11 +1,10 @@
 package io.fairbuzz.core.primary;
 
+import io.fairbuzz.core.log.PlayerMap;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.Seat;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -16,19 +15,18 @@ final class SeatRecovery {
     private final Room committed;
     private final Consumer<Seat> addSeat;
     private final List<Seat> seats;
-    private final Set<String> visitedPlayerIds;
+    private final PlayerMap<Boolean> visitedPlayers = new PlayerMap<>();
     private int nextIndex;
 
     SeatRecovery(Room committed, Consumer<Seat> addSeat) {
         this.committed = committed;
         this.addSeat = addSeat;
         this.seats = new ArrayList<>(committed.getSeats());
-        this.visitedPlayerIds = HashSet.newHashSet(seats.size());
     }
 
     /** Call before the roster is asked for {@code playerId}. */
     void recoverSeat(String playerId) {
-        Seat seat = visitedPlayerIds.add(playerId) ? committed.findSeat(playerId) : null;
+        Seat seat = markVisited(playerId) ? committed.findSeat(playerId) : null;
         if (seat != null) {
             addSeat.accept(seat);
         }
@@ -38,10 +36,17 @@ final class SeatRecovery {
     boolean runStep(int maxSeatCount) {
         for (int count = 0; count < maxSeatCount && nextIndex < seats.size(); count++) {
             Seat seat = seats.get(nextIndex++);
-            if (visitedPlayerIds.add(seat.playerId())) {
+            if (markVisited(seat.playerId())) {
                 addSeat.accept(seat);
             }
         }
         return nextIndex == seats.size();
+    }
+
+    /** Returns whether this is the first visit. */
+    private boolean markVisited(String playerId) {
+        int previousCount = visitedPlayers.size();
+        visitedPlayers.put(playerId, true);
+        return visitedPlayers.size() > previousCount;
     }
 }
