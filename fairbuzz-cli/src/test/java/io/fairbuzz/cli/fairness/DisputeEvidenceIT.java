@@ -1,6 +1,7 @@
 package io.fairbuzz.cli.fairness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fairbuzz.cli.demo.DemoCluster;
@@ -57,7 +58,11 @@ class DisputeEvidenceIT {
             assertThat(getNumber(paused, "/pause_ms")).isGreaterThan(300);
             assertThat(getNumber(paused, "/round_trip_us") - getNumber(paused, "/min_round_trip_us"))
                     .isGreaterThan(300_000);
-            assertThat(getNumber(paused, "/unexplained_delay_ms")).isPositive();
+            long expectedDelayMicros =
+                    getNumber(paused, "/round_trip_us") - REACTION_MICROS - getNumber(paused, "/usual_round_trip_us");
+            assertThat(getNumber(paused, "/unexplained_delay_ms"))
+                    .isPositive()
+                    .isCloseTo(expectedDelayMicros / 1000, within(1L));
 
             AnswerReport late = cluster.host().getAnswer(roomId, 1, "late").join();
             assertThat(late.status()).isEqualTo("no_answer");
