@@ -108,6 +108,7 @@ export class ConnectionPool {
     }
     const demand = this.#getDemand();
     if (demand === 'none') {
+      clearTimeout(this.#backoffTimer);
       this.#prober.cancelProbes();
       this.#raceHandshakeWhenDue();
     } else {

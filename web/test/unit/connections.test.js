@@ -122,6 +122,8 @@ test('closes a hedged connection after two pings between questions, and not duri
 });
 
 test('reads queued frames before it times out a connection after the page was frozen', (context) => {
+  // The first dial's backoff then expires directly after the periodic check.
+  context.mock.method(Math, 'random', () => 1);
   const browser = new FakeBrowser(context);
   const { socket, events } = browser.joinPlayer({ nextMs: 2000 });
   browser.monotonicMs += 20_000;
