@@ -15,7 +15,7 @@ final class ControlPings {
     /** From this round trip, that limit can flag an honest player. */
     private static final long SLOW_ROUND_TRIP_MICROS = 110_000;
 
-    /** The part of a link's mean jitter that counts as usual. */
+    /** The part of a link's mean jitter that counts as usual, once the minimum rests on two periods. */
     private static final long MAX_USUAL_JITTER_MICROS = 25_000;
 
     private static final int MEAN_SAMPLE_COUNT = 4;
@@ -87,7 +87,7 @@ final class ControlPings {
     long getUsualRoundTripMicros() {
         long minMicros = getMinSampleMicros();
         return confirmed
-                ? Math.clamp(meanMicros, minMicros, minMicros + MAX_USUAL_JITTER_MICROS)
+                ? Math.clamp(meanMicros, minMicros, minMicros + (periodCount > 1 ? MAX_USUAL_JITTER_MICROS : 0))
                 : Math.min(minMicros, MAX_UNCONFIRMED_MICROS);
     }
 

@@ -44,6 +44,7 @@ final class ShardMonitor {
         }
         if (++disconnectCount >= MASS_DISCONNECT_COUNT + presentPlayerCount / PLAYERS_PER_USUAL_DISCONNECT) {
             failures.recordFailure(now);
+            clock.recordDisturbance(now, now);
         }
     }
 
