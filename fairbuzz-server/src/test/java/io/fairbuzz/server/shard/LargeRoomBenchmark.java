@@ -47,6 +47,9 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
     /** The largest batch that a gateway sends. */
     private static final int BATCH_SIZE = 256;
 
+    /** Not shorter than the interval of paced commits, so that a ruling is proposed at once. */
+    private static final long BATCH_INTERVAL_MICROS = 10_000;
+
     private static final int RUN_COUNT = 5;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -65,6 +68,7 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
     private final long[] sequences = new long[GATEWAY_COUNT];
     private final Random random = new Random(1);
     private Phase phase = new Phase();
+    private long nowMicros;
     private long term;
     private int rulingCount;
 
@@ -216,6 +220,7 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
     }
 
     private GatewayPacket createBatch(int gateway, List<GatewayMessage> messages) {
+        nowMicros += BATCH_INTERVAL_MICROS;
         return new GatewayPacket.Batch(term, term, sequences[gateway]++, GatewayStatus.IDLE, messages);
     }
 
@@ -251,7 +256,7 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
 
     @Override
     public long readClock() {
-        return 0;
+        return nowMicros;
     }
 
     @Override
