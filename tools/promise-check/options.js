@@ -7,7 +7,7 @@ const ACTION_NAMES = Object.keys(FAULT_ACTIONS);
 export const USAGE = `Usage: tools/promise-check/run [OPTION]...
   --seed N             selects the workload and the faults (default 1)
   --nodes N            node count (default 4)
-  --players N          initial player count (default 600)
+  --players N          initial player count (default 200; above 300, reconnects saturate the checker)
   --room-sizes LIST    sizes of successive rooms, repeated (default: 1 to 330)
   --windows LIST       answer windows in ms to draw from (default: 300 to 45000)
   --max-reaction N     longest planned reaction in ms (default 5000)
@@ -82,7 +82,7 @@ export function parseOptions(args) {
     seed: parseInteger('seed', values.seed ?? '1', 0, Number.MAX_SAFE_INTEGER),
     nodeCount,
     usesProxy,
-    playerCount: parseInteger('players', values.players ?? '600', 1, 10_000),
+    playerCount: parseInteger('players', values.players ?? '200', 1, 10_000),
     roomSizes: parseIntegers('room-sizes', values['room-sizes'] ?? '2,3,1,5,9,2,17,4,41,3,150,7,3,5,2,330', 1, 1000),
     windowsMs: parseIntegers('windows', values.windows ?? '300,800,1500,1500,4000,45000', 200, 120_000),
     maxReactionMs: parseInteger('max-reaction', values['max-reaction'] ?? '5000', 200, 60_000),
