@@ -9,17 +9,20 @@ import io.fairbuzz.core.timing.LeakyBucket;
  */
 final class PromptRateLimit {
     /** A burst whose prompts can be written in this time is not delayed. */
-    static final long MAX_UNPACED_MICROS = 110_000;
+    private static final long MAX_UNPACED_MICROS = 110_000;
 
     /** A player's answer, replication, receipt and ruling take this many times as long as the prompt. */
-    static final int ROUND_COST_FACTOR = 9;
+    private static final int ROUND_COST_FACTOR = 9;
 
     /** A write that took longer was paused. */
     private static final long MAX_WRITE_MICROS = 150;
 
     private static final int MIN_SAMPLE_COUNT = 512;
 
-    private final LeakyBucket bucket = new LeakyBucket(10_000, 200_000);
+    /** Covers the interval between two ticks. */
+    private static final long TOLERANCE_MICROS = 10_000;
+
+    private final LeakyBucket bucket = new LeakyBucket();
     private long sampleCount;
     private long sampleMicros;
 
@@ -27,7 +30,7 @@ final class PromptRateLimit {
     private long burstCount;
 
     boolean isReady(long now) {
-        return now >= bucket.getReadyTime();
+        return bucket.getLevel(now) <= TOLERANCE_MICROS;
     }
 
     /** Records that {@code sentCount} prompts were written from {@code startedAt} to {@code now}, and {@code queuedCount} remain. */
@@ -40,7 +43,7 @@ final class PromptRateLimit {
         sampleMicros += Math.min(now - startedAt, sentCount * MAX_WRITE_MICROS);
         burstCount = queuedCount == 0 ? 0 : burstCount + sentCount;
         if (predictWriteMicros(burstCount + queuedCount) > MAX_UNPACED_MICROS) {
-            bucket.addCost(startedAt, ROUND_COST_FACTOR * predictWriteMicros(sentCount));
+            bucket.addCost(ROUND_COST_FACTOR * predictWriteMicros(sentCount), startedAt);
         }
     }
 

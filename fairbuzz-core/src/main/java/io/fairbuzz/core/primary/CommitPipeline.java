@@ -53,8 +53,7 @@ final class CommitPipeline {
     private @Nullable BinaryWriter openEntry;
     private long openEntryDueAt;
     private int openEntryJoinCount;
-    private final LeakyBucket entryRate =
-            new LeakyBucket(PACED_BURST_COUNT * PACED_INTERVAL_MICROS, PACED_INTERVAL_MICROS);
+    private final LeakyBucket entryRate = new LeakyBucket((PACED_BURST_COUNT + 1) * PACED_INTERVAL_MICROS);
     private long proposedCount;
     private long appliedCount;
 
@@ -110,7 +109,7 @@ final class CommitPipeline {
 
     /** Call for each join. Like {@link #expediteCommit}, unless entries already follow each other faster than the paced interval. */
     void requestPacedCommit() {
-        openEntryDueAt = Math.min(openEntryDueAt, entryRate.getReadyTime());
+        openEntryDueAt = Math.min(openEntryDueAt, entryRate.getTimeAtLevel(PACED_BURST_COUNT * PACED_INTERVAL_MICROS));
         if (openEntry != null && ++openEntryJoinCount == FULL_ENTRY_JOIN_COUNT) {
             appendEntry(openEntry);
         }
@@ -153,7 +152,7 @@ final class CommitPipeline {
         openEntry = null;
         openEntryJoinCount = 0;
         long now = environment.readClock();
-        entryRate.addCost(now, PACED_INTERVAL_MICROS);
+        entryRate.addCost(PACED_INTERVAL_MICROS, now);
         uncommitted.add(new AppendedEntry(proposedCount, now));
         environment.appendEntry(term, entry.toByteArray());
     }

@@ -1,23 +1,29 @@
 package io.fairbuzz.core.timing;
 
-/** A rate limit. Its content is a duration, which drains in real time. */
+/** A leaky bucket whose level is the time that it needs to empty. All values are in the unit of the caller's clock. Not thread-safe. */
 public final class LeakyBucket {
-    private final long burstMicros;
-    private final long maxDelayMicros;
+    private final long maxLevel;
     private long emptyAt = Long.MIN_VALUE / 2;
 
-    /** Content up to {@code burstMicros} causes no delay. Content that would cause more than {@code maxDelayMicros} is discarded. */
-    public LeakyBucket(long burstMicros, long maxDelayMicros) {
-        this.burstMicros = burstMicros;
-        this.maxDelayMicros = maxDelayMicros;
+    public LeakyBucket() {
+        this(Long.MAX_VALUE);
     }
 
-    public void addCost(long now, long costMicros) {
-        emptyAt = Math.min(Math.max(emptyAt, now) + costMicros, now + burstMicros + maxDelayMicros);
+    /** A cost beyond {@code maxLevel} is discarded. */
+    public LeakyBucket(long maxLevel) {
+        this.maxLevel = maxLevel;
     }
 
-    /** Returns the time from which the content is within the burst. */
-    public long getReadyTime() {
-        return emptyAt - burstMicros;
+    public void addCost(long duration, long now) {
+        emptyAt = now + Math.min(getLevel(now) + duration, maxLevel);
+    }
+
+    public long getLevel(long now) {
+        return Math.max(emptyAt, now) - now;
+    }
+
+    /** Returns the time from which the level is at most {@code level}. */
+    public long getTimeAtLevel(long level) {
+        return emptyAt - level;
     }
 }

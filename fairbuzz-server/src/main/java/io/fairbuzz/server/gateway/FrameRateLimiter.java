@@ -1,7 +1,7 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.core.timing.LeakyBucket;
 import io.fairbuzz.protocol.player.PlayerProtocol;
-import io.fairbuzz.server.memory.LeakyBucket;
 
 /**
  * The frame rate limit of one connection, as a generic cell rate algorithm over arrival intervals. Frames that queued

@@ -1,7 +1,7 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.core.timing.LeakyBucket;
 import io.fairbuzz.server.FatalError;
-import io.fairbuzz.server.memory.LeakyBucket;
 import io.fairbuzz.server.metrics.RoundStages;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
@@ -57,7 +57,7 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
     private @Nullable Future<?> tick;
     private long tickAtMicros = Long.MIN_VALUE;
 
-    private final LeakyBucket socketEvents = new LeakyBucket();
+    private final LeakyBucket socketEvents = new LeakyBucket(2 * EVENT_BUCKET_THRESHOLD_MICROS);
 
     private long refusingUntilMicros = Long.MIN_VALUE;
 
@@ -164,18 +164,12 @@ final class GatewayEventLoop extends SingleThreadIoEventLoop {
             drainTracker.setBlockingAllowed(idle);
             int eventCount = super.runIo();
             drainTracker.completeIteration();
-            recordEvents(eventCount);
+            socketEvents.addCost(eventCount * HIGH_RATE_EVENT_INTERVAL_MICROS, getNowMicros());
             return eventCount;
         } catch (RuntimeException | Error failure) {
             FatalError.halt("a client event loop failed", failure);
             throw failure;
         }
-    }
-
-    private void recordEvents(int eventCount) {
-        long nowMicros = getNowMicros();
-        long freeMicros = 2 * EVENT_BUCKET_THRESHOLD_MICROS - socketEvents.getLevel(nowMicros);
-        socketEvents.addCost(Math.min(eventCount * HIGH_RATE_EVENT_INTERVAL_MICROS, freeMicros), nowMicros);
     }
 
     private boolean isEventRateHigh() {

@@ -1,6 +1,6 @@
 package io.fairbuzz.server.gateway;
 
-import io.fairbuzz.server.memory.LeakyBucket;
+import io.fairbuzz.core.timing.LeakyBucket;
 import io.fairbuzz.server.metrics.RoundStages;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.memory;
 
+import io.fairbuzz.core.timing.LeakyBucket;
 import java.util.concurrent.TimeUnit;
 
 /** Spreads work over time at {@code bytesPerSecond}, after a short initial burst. Thread-safe. */

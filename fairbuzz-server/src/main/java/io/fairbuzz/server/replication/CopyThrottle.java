@@ -1,6 +1,6 @@
 package io.fairbuzz.server.replication;
 
-import io.fairbuzz.server.memory.LeakyBucket;
+import io.fairbuzz.core.timing.LeakyBucket;
 import java.util.concurrent.TimeUnit;
 
 /** Spaces snapshot chunks evenly. The library's own throttle sends in bursts and then sleeps for a second. */
