@@ -42,6 +42,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -56,7 +57,7 @@ class StorageScaleIT {
     static final int ROUND_COUNT =
             Math.ceilDiv(Integer.getInteger("answers", 20_000_000), SHARD_COUNT * ROOMS_PER_SHARD * PLAYERS_PER_ROOM);
 
-    @TempDir
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     /** Sends each write to a shard. Only the rooms, which are written first, can be read back. */
