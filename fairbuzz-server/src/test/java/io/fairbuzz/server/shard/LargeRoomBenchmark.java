@@ -130,6 +130,9 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
         startPhase("replay");
         sendJoins(true, 1);
         sendAnswersExceptFirstPlayer(2);
+        if (replica.getState().findOpenQuestion(ROOM, 2) == null) {
+            throw new IllegalStateException("question 2 closed without the first player's answer");
+        }
 
         // The snapshot starts before the results are stored, and the rest of them is written while the store is frozen.
         phase = new Phase();
