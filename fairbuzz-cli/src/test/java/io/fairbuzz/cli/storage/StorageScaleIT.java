@@ -165,6 +165,7 @@ class StorageScaleIT {
         for (int round = 1; round <= ROUND_COUNT; round++) {
             for (var room : state.getLiveRooms()) {
                 playRound(state, room.getId(), round, random);
+                assertThat(state.getArchive().continueWrites()).isFalse();
                 store.sendPageIfFull(admin, shard);
             }
         }
