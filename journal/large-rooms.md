@@ -84,7 +84,7 @@ loops and gained nothing from the bulk queue, so it is removed. Keeping players 
 worst lag during mass joins and departures from about 800 to 182 ms, but slowed the large room in some runs. It is
 kept in `experiments/primary-without-players`.
 
-Still atomic: opening a question, which builds two maps of all players, and encoding the live state for a snapshot.
+[shard-steps.md](shard-steps.md) divides the remaining long steps.
 
 ## A failed set-up
 

@@ -1,0 +1,35 @@
+# The ruling wait after a large failure
+
+The targets were a p99 ruling wait of 7 s when a primary is killed in a spike of 6,000 joins, and 12 s after a restart of
+6 nodes with 33,000 players. Each row is one run on a shared 32-core AMD EPYC VM. All passed the history check; only the
+one with a generator lag under 10 ms has valid latencies.
+
+| Workload | Vanishing players | Conditions | Ruling wait p99, s | Receipt lag p99, s | Generator lag p99, ms |
+|---|---|---|---|---|---|
+| `join_spike_failover` | 0.1% | | 11.6 | 0.7 | 71 |
+| | 0.1% | `bench/failures` | 12.1 | 0.4 | 9 |
+| | none | | 0.5 | 0.8 | 47 |
+| `full_restart_33k` | 0.1% | Before the faster accept queue (6fd8e5e) | 48.7 | 25.3 | 175 |
+| | none | With a class archive | 13.1 | 12.3 | 160 |
+| | 0.1% | `bench/failures`, no class archive | 24.6 | 10.1 | 73 |
+
+**The spike costs almost nothing.** The wait is the policy's: a new primary cannot tell a vanished player from one who is
+reconnecting with an answer, so it waits for the reconnect allowance of 7 s, one join timeout of 4 s and the failover's
+backoff. A wait of 7 s would refuse honest answers from slow links, so we kept the policy and miss the target.
+
+**A restart** without vanishing players took 1 s of downtime, about 5 s until the client ports opened, and 7 s for
+33,000 joins on cold nodes. A room with a vanished player then waits for the same 11 s.
+
+Returning players have no priority at the accept, because a node learns who connects only from the join. An overloaded
+node refuses new seats and admits seated players.
+
+Workers reached their open-file limit during two restarts. One cause may be that the Java client left a canceled
+attempt's socket connecting until its timeout. It now closes it, and the one restart since did not reach the limit.
+
+## 100 nodes on one machine
+
+20,000 players with a fault in each of eight rounds ran to the end at a load average of 200 to 430 and a generator lag
+of 2.6 s, and **failed**: two under-reporting players won unflagged, 153 and 157 ms slower than the runner-up. Neither was
+a verified winner, and no eligible answer was refused. Both had reconnected after the full restart, and the generator
+delayed their frames by 0.4 and 1.0 s. If it delayed their control pongs too, they looked like slower links; we did not
+prove that.

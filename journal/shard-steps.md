@@ -1,0 +1,41 @@
+# Short steps for a room of 100,000
+
+Small rooms on a large room's shard had a p99 service lag of 155 and 435 ms, against about 20 elsewhere. The target was
+that no step holds a primary's thread for over 10 ms.
+
+`bench/shard-steps` runs one primary on RocksDB under a node's JVM options. Its predecessor used a heap store and single
+messages, so it could not see the cost of joins and snapshots. The table gives the longest step's thread CPU time in ms, as
+the median of five runs in one JVM. The 32-core AMD EPYC VM was shared: its load average was 60 to 200 in the first four
+columns and about 25 in the last. The columns did not alternate, so differences under a factor of 2 prove little.
+
+| Phase | Before | A | A, B | A to C | A to D (maximum) |
+|---|---|---|---|---|---|
+| Mass join | 24.7 | 28.6 | 16.9 | 6.4 | 3.0 (4.0) |
+| Opening | 13.3 | 12.9 | 11.9 | 3.8 | 1.5 (3.9) |
+| Answers | 9.2 | 4.5 | 4.7 | 4.8 | 4.0 (4.9) |
+| Snapshot of an open question | 44.9 | 4.9 | 4.6 | 1.6 | 1.4 (1.7) |
+| Snapshot just after a ruling | 151.4 | 8.7 | 9.2 | 4.8 | 4.9 (15.1) |
+| Ruling | 14.8 | 16.7 | 23.8 | 7.9 | 4.9 (5.2) |
+| New primary | 453.0 | 264.8 | 18.8 | 16.7 | 9.7 (11.0) |
+| Replay | 10.7 | 11.0 | 12.6 | 9.2 | 6.1 (7.9) |
+| Replay with a missed ruling | 12.2 | 12.5 | 12.5 | 9.8 | 8.1 (8.6) |
+
+Another run of the last column had maxima of 10.9 to 14.7 ms in four phases.
+
+- **A.** A snapshot copies references, and its own thread encodes them and the unfinished results into the frozen store.
+  Deferred writes return in steps of 128. Copies of a question share one index of players and the full chunks of answers.
+- **B.** A new primary recovers seats in steps, or on demand for a player who joins. An entry holds at most 256 joins.
+  Recovering before leading would have shortened the steps too, but the small rooms would have waited just as long.
+- **C.** `PlayerMap` replaces two `LinkedHashMap`s; steps and gateway batches are halved. We did not measure these apart.
+  Printing each slow step's index had shown resizes near 49,152 and 98,304 entries, and the listing before each fan-out.
+  Open addressing was rejected, because users may choose IDs that collide.
+- **D.** We expected the map's 64 segments to resize at different times. Sequential IDs fill them so evenly that all
+  resized within two steps, so they now have different load factors. A step stores 4 pages instead of 8.
+
+Still one step: a follower's ranking, for which no player waits; voiding a large question; loading a snapshot; and detaching
+a lost gateway's connections. None is in the benchmark. A replay of 100,000 connections takes 4 to 5 s of CPU, and other
+rooms' packets queue behind its batches. Without a missed ruling it took about 2 s before the last column, in which the
+benchmark's clock also began to advance; we did not find the cause.
+
+One run of `bench/small-rooms` afterward, invalid by generator lag (15 and 27 ms), still misses: small rooms had a p99 of
+100 ms on the same shard and 25 ms elsewhere, and the large room 468 ms.
