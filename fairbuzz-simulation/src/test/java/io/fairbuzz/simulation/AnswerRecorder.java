@@ -139,18 +139,7 @@ final class AnswerRecorder {
     void completeRecord() {
         Check.P3_EVERY_ANSWER_GETS_A_REPLY.require(!awaitingReply, this::toString);
         record.replyAbandoned = true;
-        if (record.newSession && record.promptReadAt == 0 && question.wasAgeLost()) {
-            // Without the question's age, a prompt would restart the player's timer.
-            simulator.addToCounter(
-                    "player.prompt_withheld_after_full_restart",
-                    record.honesty == Honesty.HONEST
-                                    && record.elapsedUs > 0
-                                    && record.elapsedUs <= question.record.ruling.cutoffUs()
-                                    && record.status != null
-                            ? 1
-                            : 0);
-            record.elapsedUs = Integer.MAX_VALUE;
-        }
+
         record.alsoPassed = record.answered && passSent;
         long sentAt = question.record.sentAt;
         record.promptDelayUs += player.link.sumStallMicros(

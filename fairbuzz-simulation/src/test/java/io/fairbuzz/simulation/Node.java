@@ -1,8 +1,6 @@
 package io.fairbuzz.simulation;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -18,7 +16,6 @@ final class Node {
     /** The last process, which may have ended. */
     NodeProcess process;
 
-    final List<Long> startTimes = new ArrayList<>();
     long pausedUntil;
     long poweredOffUntil;
     long clientsBlockedUntil;
@@ -35,7 +32,6 @@ final class Node {
 
     void startProcess() {
         cluster.simulator.traceEvent(() -> id + " starts");
-        startTimes.add(cluster.simulator.getTime());
         process = new NodeProcess(this);
     }
 

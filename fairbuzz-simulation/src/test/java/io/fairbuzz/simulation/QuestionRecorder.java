@@ -63,13 +63,6 @@ final class QuestionRecorder {
                 .toList();
     }
 
-    /** Returns whether every replica's process has ended at some time during the question. */
-    boolean wasAgeLost() {
-        return room.cluster.membersByShard.get(room.shard).stream()
-                .allMatch(node ->
-                        node.startTimes.stream().anyMatch(time -> time > record.sentAt && time < record.ruledAt));
-    }
-
     boolean isRulingCommitted() {
         return room.cluster.logMonitor.getLastRuledQuestion(room.id) >= number;
     }

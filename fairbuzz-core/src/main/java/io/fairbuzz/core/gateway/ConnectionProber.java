@@ -104,6 +104,7 @@ final class ConnectionProber {
         answeredPingId = Math.clamp(id, answeredPingId, lastPingId);
         if (timedPingId != 0 && id >= timedPingId) {
             if (id == timedPingId) {
+                controlPings.limitRoundTrip(arrivedLatest - timedSentEarliest);
                 estimator.addSample(
                         arrivedLatest, arrivedEarliest - timedSentLatest, arrivedLatest - timedSentEarliest);
             }

@@ -71,6 +71,14 @@ final class ControlPings {
         return true;
     }
 
+    /** Records the longest possible round trip of another probe. A page script can lengthen it, so it only lowers the minimum. */
+    void limitRoundTrip(long maxMicros) {
+        if (periodCount > 0) {
+            int index = (periodCount - 1) % PERIOD_COUNT;
+            periodMinimaMicros[index] = Math.min(periodMinimaMicros[index], maxMicros + MAX_USUAL_JITTER_MICROS / 2);
+        }
+    }
+
     private void addSample(long sampleMicros, long now) {
         firstSampleAt = sampleCount++ == 0 ? sentLatest : firstSampleAt;
         meanMicros += (sampleMicros - meanMicros) / Math.min(sampleCount, MEAN_SAMPLE_COUNT);

@@ -248,7 +248,7 @@ public final class PlayerSession {
             }
             if (open && !resume.newSession()) {
                 sendPrompt(question, resume.eligible(), Durations.UNKNOWN);
-            } else if (open && resume.elapsedMicros() != Durations.UNKNOWN) {
+            } else if (open) {
                 sendPrompt(question, resume.eligible(), Math.max(resume.elapsedMicros(), now - question.receivedAt));
             }
             if (open && judged != null) {

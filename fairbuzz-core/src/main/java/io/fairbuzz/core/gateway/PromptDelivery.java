@@ -60,6 +60,9 @@ final class PromptDelivery {
 
     void recordDisplay(long arrivedEarliest, long arrivedLatest) {
         displayed = true;
+        if (kind == Kind.SOLE) {
+            prober.controlPings.limitRoundTrip(arrivedLatest - sentEarliest);
+        }
         acknowledgedAt = Math.min(acknowledgedAt, arrivedLatest);
         windowStartedAt = arrivedEarliest;
         cutoffPingId = 0;

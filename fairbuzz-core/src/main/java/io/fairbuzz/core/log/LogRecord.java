@@ -85,7 +85,7 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
-    /** Sets {@link Participant#promptWithheld}. */
+    /** Sets {@link Participant#promptWithheld}. Only the logs of release 0.1.0 hold this record. */
     record MarkPromptWithheld(String roomId, int question, String playerId, boolean withheld) implements LogRecord {
         @Override
         public void write(BinaryWriter writer) {

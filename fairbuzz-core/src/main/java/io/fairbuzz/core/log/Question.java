@@ -177,12 +177,6 @@ public final class Question implements Encodable {
         return cutoffMicros;
     }
 
-    /** Returns whether an undecided player could not answer, because their session got no prompt. */
-    boolean hasWithheldPrompt() {
-        return listUnanswered().stream()
-                .anyMatch(participant -> participant.promptWithheld() && participant.isUndecided());
-    }
-
     AnswerBuffer getAnswers() {
         return answered;
     }

@@ -91,10 +91,7 @@ public final class RankingBuilder {
     /** Runs the remaining steps. Call it once. */
     public Ranking buildRanking(CloseEvidence.Reason closeReason) {
         runStep(Integer.MAX_VALUE);
-        boolean verified = format > 1
-                && winnerVerified
-                && closeReason != CloseEvidence.Reason.TIME_LIMIT
-                && !question.hasWithheldPrompt();
+        boolean verified = format > 1 && winnerVerified && closeReason != CloseEvidence.Reason.TIME_LIMIT;
         if (format > 1) {
             digest.update(DigestInput.encodeTrailer(closeReason, verified));
         }

@@ -96,7 +96,10 @@ public final class Presence<C extends ConnectionState> {
         ConnectionState state = connection;
         connections.remove(connection);
         disconnectedAt = now;
-        if (reconnecting && (waiting || !state.away)) {
+        if (reconnecting && waiting && appliedFailureAt == Timeouts.NEVER && state.allowanceUsed) {
+            // Its silence has used the reconnect allowance, so the client needs only the time for one join.
+            startWait(Math.max(getRemainingMicros(now), Timeouts.JOIN_TIMEOUT_MICROS + Timeouts.SLOW_LINK_MICROS), now);
+        } else if (reconnecting && (waiting || !state.away)) {
             int question = waiting ? 0 : state.expiredQuestion;
             awaitReconnect(now);
             settledQuestion = question;
@@ -112,10 +115,12 @@ public final class Presence<C extends ConnectionState> {
     /** Sets the question whose deadline has passed on {@code connection}; 0 withdraws that. */
     public void setExpiredQuestion(ConnectionState connection, int question) {
         connection.expiredQuestion = question;
+        connection.allowanceUsed = false;
     }
 
     public void setAway(ConnectionState connection, boolean away) {
         connection.away = away;
+        connection.allowanceUsed = false;
     }
 
     /** Records that a connection works, so that the client has no answer that waits for another one. */
@@ -124,9 +129,14 @@ public final class Presence<C extends ConnectionState> {
     }
 
     /** Records the timeout of a connection that was last heard at {@code heardAt}. Disturbances since then may have delayed its replacement. */
-    public void recordSilence(long heardAt, long now) {
+    public void recordSilence(ConnectionState connection, long heardAt, long now) {
         long remainingMicros = waiting && heardAt <= lostAt ? getRemainingMicros(now) : 0;
         long stoppedMicros = Math.min(clock.getStoppedMicros(heardAt, now), reconnectMicros);
+        connection.allowanceUsed = now - heardAt > Timeouts.RECONNECT_ALLOWANCE_MICROS;
+        if (connection.allowanceUsed) {
+            // The gateway has granted the reconnect allowance, but knows of no other endpoint.
+            stoppedMicros += failures.computeExtensionMicros(heardAt + Timeouts.MIN_PING_INTERVAL_MICROS);
+        }
         if (remainingMicros <= 0) {
             lostAt = now;
             appliedFailureAt = Timeouts.NEVER;
@@ -140,12 +150,13 @@ public final class Presence<C extends ConnectionState> {
      * @param windowOpen whether a new session could still answer. A reload takes longer than a reconnect, so the away timeout then follows the wait.
      */
     public long checkTimeouts(long now, boolean windowOpen) {
-        long failedAt = waiting ? failures.findOtherFailure(lostAt) : Long.MIN_VALUE;
-        if (waiting && failedAt > appliedFailureAt) {
+        long extensionMicros =
+                waiting && failures.getLatestTime() > appliedFailureAt ? failures.computeExtensionMicros(lostAt) : 0;
+        if (extensionMicros > 0) {
             // The client's attempt may have met that failure, and must then time out before the next one starts.
-            appliedFailureAt = failedAt;
-            waitStartedAt = Math.max(lostAt, failedAt);
-            waitMicros = reconnectMicros + Timeouts.JOIN_TIMEOUT_MICROS;
+            appliedFailureAt = failures.getLatestTime();
+            waitStartedAt = Math.max(lostAt, appliedFailureAt);
+            waitMicros = reconnectMicros + extensionMicros;
         }
         long remainingMicros = waiting ? getRemainingMicros(now) : 0;
         if (waiting && remainingMicros <= 0 && windowOpen && connections.isEmpty()) {

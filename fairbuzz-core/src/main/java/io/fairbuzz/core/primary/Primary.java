@@ -71,7 +71,7 @@ final class Primary {
                 clock.getPathClock().recordDisturbance(now - Timeouts.COMMIT_STALL_MICROS, now);
             }
             monitor.failures.recordFailure(ages.findLastReplicaFailure(now));
-            monitor.checkEndpoints(streams.checkStreams(now), environment.isAcceptingPlayers(), now);
+            monitor.checkEndpoints(streams.checkStreams(now, monitor.failures), environment.isAcceptingPlayers(), now);
         }
         hostCommands.runTimers(now);
         timers.runDueTimers(now, environment.getStepPlayerCount());

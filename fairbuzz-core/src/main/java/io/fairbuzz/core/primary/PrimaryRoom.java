@@ -78,12 +78,7 @@ final class PrimaryRoom {
 
     /** Takes over the seats from an earlier primary, after {@link #startRound} for any open question. */
     void recoverSeats(Room committed, long now) {
-        SeatRecovery started = new SeatRecovery(committed, seat -> {
-            Player player = roster.recoverSeat(seat, now);
-            if (driver != null && driver.round.getAge().measured()) {
-                driver.updatePromptWithheld(player);
-            }
-        });
+        SeatRecovery started = new SeatRecovery(committed, seat -> roster.recoverSeat(seat, now));
         recovery = started;
         // The shard's monitor must know at once whether anybody was present.
         committed.getSeats().stream()
@@ -168,9 +163,6 @@ final class PrimaryRoom {
         Player player = roster.seatPlayer(join.identity(), now);
         if (driver != null && !player.spectator && (seated == null || !join.welcomed())) {
             driver.recordRejoin(player, now);
-            if (committedSeat == null || committedSeat.sessionHash() != player.sessionHash) {
-                driver.updatePromptWithheld(player);
-            }
         }
         roster.attachConnection(player, attachment, now);
         pipeline.runAfterCommit(() -> {
@@ -202,7 +194,7 @@ final class PrimaryRoom {
             case GatewayMessage.ReportAway report -> {
                 player.presence.setAway(attachment, report.away());
                 if (report.away()) {
-                    player.presence.recordSilence(now - report.silenceMicros(), now);
+                    player.presence.recordSilence(attachment, now - report.silenceMicros(), now);
                 }
                 roster.refreshPresence(player, now);
             }
@@ -238,7 +230,7 @@ final class PrimaryRoom {
         collecting.round.recordAllowance(expiry.allowanceMicros());
         player.presence.setExpiredQuestion(attachment, expiry.expired() ? expiry.question() : 0);
         if (expiry.isSilent()) {
-            player.presence.recordSilence(now - expiry.silenceMicros(), now);
+            player.presence.recordSilence(attachment, now - expiry.silenceMicros(), now);
         } else if (expiry.expired()) {
             player.presence.recordResponse();
         }

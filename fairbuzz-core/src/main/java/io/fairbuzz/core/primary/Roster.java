@@ -89,7 +89,7 @@ final class Roster {
         players.put(player.id, player);
         if (!seat.away()) {
             monitor.addPresentPlayers(1);
-            monitor.failures.recordUnknownHistory(now);
+            monitor.failures.recordFailure(now);
             player.presence.awaitReconnect(now);
         }
         refreshPresence(player, now);

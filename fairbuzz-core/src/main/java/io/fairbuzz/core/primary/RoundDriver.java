@@ -5,7 +5,6 @@ import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.model.CloseEvidence;
-import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.round.Round;
@@ -92,14 +91,6 @@ final class RoundDriver {
         return new FanOut<>(roster.listMembers(), this::addPromptRecipients, this::createPrompt);
     }
 
-    /** Call for each seat that a new primary recovers, and for each join. */
-    void updatePromptWithheld(Player player) {
-        LogRecord record = proposedRanking == null ? round.updatePromptWithheld(player.id, player.sessionHash) : null;
-        if (record != null) {
-            pipeline.proposeRecord(record);
-        }
-    }
-
     void recordRejoin(Player player, long now) {
         if (prompted && proposedRanking == null) {
             round.recordRejoin(
@@ -119,12 +110,12 @@ final class RoundDriver {
             return;
         }
         long now = clock.readClock();
-        long ageMicros = round.getAge().getMinMicros(now);
+        // After a restart this counts from the takeover. The answer then has no upper bound, and is flagged.
+        long ageMicros = Math.max(0, now - round.getAge().openedLatest());
         attachment.stream.appendMessage(createPrompt(List.of()));
         attachment.stream.appendMessage(
                 participant == null
-                        ? new PrimaryMessage.Resume(
-                                attachment.handle, false, ageMicros != Durations.UNKNOWN, ageMicros, false, null)
+                        ? new PrimaryMessage.Resume(attachment.handle, false, true, ageMicros, false, null)
                         : new PrimaryMessage.Resume(
                                 attachment.handle,
                                 participant.eligible(),
@@ -132,12 +123,6 @@ final class RoundDriver {
                                 ageMicros,
                                 participant.passed(),
                                 participant.judged()));
-        if (participant != null && round.isPromptWithheld(player.id)) {
-            // Without a prompt, the session can only resend a stored answer, which takes no longer than a reconnect.
-            player.presence.setExpiredQuestion(attachment, number);
-            player.presence.awaitReconnect(now);
-            roster.refreshPresence(player, now);
-        }
     }
 
     void receiveAnswer(Player player, Attachment attachment, GatewayMessage.SubmitAnswer message, long now) {

@@ -10,6 +10,7 @@ import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.stream.GatewayStatus;
 import io.fairbuzz.core.stream.SessionIdentity;
+import io.fairbuzz.core.timing.EndpointFailures;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayDeque;
@@ -99,7 +100,7 @@ final class StreamTable {
     }
 
     /** Sends the due heartbeats, ends the lost streams, and returns the status of each remaining gateway. */
-    List<GatewayStatus> checkStreams(long now) {
+    List<GatewayStatus> checkStreams(long now, EndpointFailures failures) {
         List<GatewayStatus> statuses = new ArrayList<>();
         for (Iterator<Peer> peers = peersByGateway.values().iterator(); peers.hasNext(); ) {
             Peer peer = peers.next();
@@ -108,6 +109,9 @@ final class StreamTable {
             if (stalledMicros > 0 && !peer.routesByHandle().isEmpty()) {
                 long overdueMicros = stream.getSilenceMicros() - Timeouts.getHeartbeatMicros(stream.status.active());
                 clock.getPathClock().recordDisturbance(now - overdueMicros, now);
+                if (stalledMicros > Timeouts.STREAM_LOSS_MICROS) {
+                    failures.recordFailure(now);
+                }
             }
             if (stalledMicros > Timeouts.STREAM_LOSS_MICROS) {
                 peers.remove();

@@ -116,23 +116,6 @@ public final class Round {
         return decided.bindPass(playerId);
     }
 
-    /** Without the question's age, a new session would restart the player's timer, so it gets no prompt. Returns the record of a change. */
-    public @Nullable LogRecord updatePromptWithheld(String playerId, long sessionHash) {
-        Participant participant = age.inherited() ? decided.findParticipant(playerId) : null;
-        if (participant == null) {
-            return null;
-        }
-        boolean withheld = !age.measured() && participant.sessionHash() != sessionHash;
-        return decided.setPromptWithheld(playerId, withheld)
-                ? new LogRecord.MarkPromptWithheld(roomId, decided.getNumber(), playerId, withheld)
-                : null;
-    }
-
-    public boolean isPromptWithheld(String playerId) {
-        Participant participant = age.measured() ? null : decided.findParticipant(playerId);
-        return participant != null && participant.promptWithheld();
-    }
-
     public void recordAllowance(long allowanceMicros) {
         maxAllowanceMicros = Math.max(maxAllowanceMicros, allowanceMicros);
     }

@@ -84,7 +84,7 @@ public sealed interface PrimaryMessage extends Encodable {
      * Adds a connection to the open question.
      *
      * @param newSession whether the session differs from the one seated when the question opened
-     * @param elapsedMicros an underestimate of the question's age, or {@link io.fairbuzz.core.model.Durations#UNKNOWN}
+     * @param elapsedMicros an underestimate of the question's age
      */
     record Resume(
             int handle,

@@ -18,18 +18,23 @@ public final class EndpointFailures {
         latestAt = Math.max(latestAt, failedAt);
     }
 
-    /** Records that any endpoint may have failed before {@code now}, as a new primary must assume. */
-    public void recordUnknownHistory(long now) {
-        recordFailure(now - MAX_DETECTION_DELAY_MICROS - 1);
+    public long getLatestTime() {
+        return latestAt;
     }
 
-    /** Returns the start of the latest failure that overlaps a reconnect from {@code lostAt} without being its cause, or {@link Long#MIN_VALUE}. */
-    public long findOtherFailure(long lostAt) {
+    /** Returns by how much the known failures can lengthen a reconnect that began at {@code lostAt}. */
+    public long computeExtensionMicros(long lostAt) {
+        if (!overlapsReconnect(latestAt, lostAt)) {
+            return 0;
+        }
         boolean isCause =
                 latestAt >= lostAt - MAX_DETECTION_DELAY_MICROS && latestAt <= lostAt + MAX_DETECTION_LEAD_MICROS;
-        long failedAt = isCause ? previousAt : latestAt;
-        return failedAt > lostAt - ASSUMED_DURATION_MICROS && failedAt < lostAt + Timeouts.WALL_TIME_LIMIT_MICROS
-                ? failedAt
-                : Long.MIN_VALUE;
+        // Failures in quick succession look like one, so even the cause may cost an attempt.
+        return Timeouts.JOIN_TIMEOUT_MICROS
+                + (isCause && !overlapsReconnect(previousAt, lostAt) ? 0 : Timeouts.RECONNECT_ALLOWANCE_MICROS);
+    }
+
+    private static boolean overlapsReconnect(long failedAt, long lostAt) {
+        return failedAt > lostAt - ASSUMED_DURATION_MICROS && failedAt < lostAt + Timeouts.WALL_TIME_LIMIT_MICROS;
     }
 }

@@ -94,7 +94,7 @@ class FailoverTest {
     void reconnectWaitEndsAndTheAbandonedSeatExpires() {
         shard.gatewayA.paused = true;
         shard.openQuestion(1, 600);
-        shard.advanceMillis(11_500);
+        shard.advanceMillis(15_500);
         assertThat(second.frames).endsWith("ruling 1 winner=null NO_ANSWER");
         shard.advanceMillis(300_000);
         assertThat(((HostReply.RoomState) shard.runQuery(new HostRequest.GetRoom(ShardFixture.ROOM))).playerCount())
@@ -151,7 +151,7 @@ class FailoverTest {
         shard.advanceMillis(4500);
         var hedge = shard.joinPlayer(shard.gatewayB, "first");
         hedge.sendAnswer(first.prompt, 200);
-        shard.advanceMillis(6000);
+        shard.advanceMillis(12_000); // The others never return.
         assertThat(hedge.frames).endsWith("receipt 200", "ruling 1 winner=first RANKED");
     }
 
@@ -317,31 +317,19 @@ class FailoverTest {
     }
 
     @Test
-    void restartResumesTheQuestionButPromptsNoNewSession() {
-        shard.openQuestion(1, 600);
-        shard.advanceMillis(300);
-        first.sendAnswer(300);
-        shard.advanceMillis(100);
-        shard.restartFromSnapshot();
-        shard.advanceMillis(300);
-        var reloaded = shard.joinPlayer(shard.gatewayB, "second", "session-2");
-        shard.advanceMillis(4000);
-        assertThat(reloaded.frames).containsExactly("welcome", "ruling 1 winner=first NO_ANSWER");
-    }
-
-    @Test
-    void sessionWithoutAPromptIsNotAwaitedForTheWindowByAnyPrimary() {
+    void newSessionAfterARestartIsPromptedAndFlagged() {
         var reloaded = reloadDuringRestart();
-        shard.advanceMillis(1000);
-        shard.restartFromSnapshot();
-        shard.advanceMillis(11_800);
+        shard.advanceMillis(200);
+        reloaded.sendAnswer(200);
+        shard.advanceMillis(50);
 
+        assertThat(reloaded.ruling.summary().winner()).isEqualTo("second");
+        assertThat(reloaded.ruling.top().getFirst().flags()).contains("unverified_round_trip");
         assertThat(reloaded.ruling.summary().winnerVerified()).isFalse();
-        assertThat(reloaded.frames).containsExactly("welcome", "ruling 1 winner=first NO_ANSWER");
     }
 
     @Test
-    void sessionWithoutAPromptMayResendAStoredAnswer() {
+    void newSessionAfterARestartMayResendAStoredAnswer() {
         var reloaded = reloadDuringRestart();
         shard.advanceMillis(2000);
         reloaded.sendAnswer(second.prompt, 200);

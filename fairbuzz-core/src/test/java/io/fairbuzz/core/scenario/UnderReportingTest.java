@@ -126,6 +126,22 @@ class UnderReportingTest {
                 .isEqualTo(900_000);
     }
 
+    @Test
+    void fastTextPongLowersAStaleUsualRoundTrip() {
+        honest.pongDelayMillis = 700;
+        shard.advanceMillis(120_000);
+        honest.pongDelayMillis = 15;
+        honest.answersControlPings = false;
+        shard.advanceMillis(4000);
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(500);
+        honest.sendAnswer(150);
+        shard.advanceMillis(100);
+
+        assertThat(shard.getAnswer(1, "honest").judged().evidence().unexplainedDelayMillis())
+                .isGreaterThan(290);
+    }
+
     private TestConnection prepareScript(Strategy strategy) {
         // The honest answer is sent last, to keep the question open, and so must not be disproved.
         honest.answersControlPings = false;
