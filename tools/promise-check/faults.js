@@ -160,6 +160,13 @@ export const FAULT_ACTIONS = {
     }
     await sleep(durationMs);
   },
+  // A player's fallback endpoint may be cut off from the primary too.
+  async split_partition({ network, target, others: [partner, ...remaining], durationMs }) {
+    for (const { node_id } of remaining) {
+      for (const node of [target, partner]) network.blockBothDirections(node.node_id, node_id);
+    }
+    await sleep(10_000 + durationMs);
+  },
   async pair_partition({ network, target, others, durationMs }) {
     network.blockBothDirections(target.node_id, others[0].node_id);
     await sleep(durationMs);
