@@ -115,7 +115,7 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     /** Reports the intended time seconds later, from whichever session is current by then. */
     private void withholdAnswer(ServerMessage.Prompt prompt, AnswerRecorder answer) {
         long reportedMicros = answer.intent.reactionMicros();
-        long trueMicros = reportedMicros + simulator.drawMicros(50, simulator.drawElement(List.of(1000, 6000)));
+        long trueMicros = reportedMicros + drawHoldMicros();
         if (answer.intent.behavior() == Intent.Behavior.WITHHOLD_ACROSS_DISRUPTION) {
             simulator.scheduleAfter(simulator.random.nextLong(trueMicros), this::disruptSessionIfAllowed);
         }
@@ -124,6 +124,15 @@ final class SimulatedPlayer implements PlayerListener, Connector {
                 injectAnswer(prompt, reportedMicros, trueMicros);
             }
         });
+    }
+
+    /** Half of the holds end just past the room's delay limit, where no other rule refuses the answer. */
+    private long drawHoldMicros() {
+        if (simulator.drawBoolean(0.5)) {
+            return simulator.drawMicros(50, simulator.drawElement(List.of(1000, 6000)));
+        }
+        long limitMicros = recorder.room.history.maxLinkDelayUs - recorder.link.kind.minRoundTripMicros;
+        return limitMicros + simulator.drawMicros(50, 200);
     }
 
     private boolean submitAnswer(int question, long reportedMicros, long trueMicros) {
