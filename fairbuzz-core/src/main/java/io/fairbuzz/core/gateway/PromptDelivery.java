@@ -112,6 +112,8 @@ final class PromptDelivery {
         boolean sole = kind == Kind.SOLE && question.prompt.stamp().equals(submission.stamp);
         long provedUntil = prober.controlPings.getAnsweredPingSentAt();
         PathClock clock = prober.clock.selectClock(sentEarliest);
+        // A stall can end before a ping is overdue, and so before any comparison with other connections.
+        boolean pathUnproved = !prober.isAnswered(prober.getLastPingId()) && !prober.clock.wasSilentSince(sentEarliest);
         return new AnswerTiming(
                 sole ? Math.max(0, submission.arrivedLatest - sentEarliest) : Durations.UNKNOWN,
                 Math.max(0, submission.arrivedEarliest - sentLatest),
@@ -122,6 +124,6 @@ final class PromptDelivery {
                         prober.controlPings.getUsualRoundTripMicros(),
                         sole && provedUntil > acknowledgedAt ? provedUntil - acknowledgedAt : Durations.UNKNOWN),
                 kind == Kind.RESUMED,
-                clock.hasStoppedSince(sentEarliest));
+                clock.hasStoppedSince(sentEarliest) || pathUnproved);
     }
 }

@@ -119,7 +119,11 @@ public final class ConnectionClock {
 
     /** Returns the clock with every disturbance that has touched this connection after {@code since}. */
     public PathClock selectClock(long since) {
-        return silentUntil > since ? gatewayClock.silenceClock : gatewayClock.getPathClock();
+        return wasSilentSince(since) ? gatewayClock.silenceClock : gatewayClock.getPathClock();
+    }
+
+    public boolean wasSilentSince(long since) {
+        return silentUntil > since;
     }
 
     public long getLastFrameAt() {
