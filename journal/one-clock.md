@@ -65,12 +65,25 @@ valid, since the generator's p99 lag was above 10 ms, and its lag counts as unex
 | `fairness_10k`, 7101 | 229 / 1,030 | 1.38 | | 1.0% |
 | `quiz_10s_20k`, 7112 | 151 / 528 | 1.48 | 0 | 8.2% |
 | `traces_10k`, 7102, with up to 25 ms of mean jitter in the usual round trip | 213 / 2,820 | 2.12 | 0.25% | 3.6% |
+| `fairness_10k`, 101, likewise, at a load average of 20 | 217 / 1,036 | 1.37 | 0 | 0.9% |
 
 No run had a wrong winner. The first `traces_10k` run on seed 7102 failed for one answer that was refused after the
 generator itself had delayed it.
 
-## Open
+## The last lost answers
 
-A run of 100,000 simulation seeds lost 19 of 4.5 million eligible answers. Ten seeds are a reload under a primary that had
-restarted, which sends no prompt; a wall-clock reading would fix that, but no decision may use one. Most others are
-successive failed reconnects on links of 800 ms or more. Three of the failing seeds pass since, and the run was not repeated here.
+A first run of 100,000 simulation seeds lost 19 of 4.5 million eligible answers. The first four changes below left 2, then 0
+failing seeds. The last two came from runs on real nodes.
+
+| Cause | Change |
+|---|---|
+| A primary that had restarted withheld the prompt from a reloaded page | It sends the prompt, and the answer is flagged. A wall-clock age was rejected, because no decision may use one |
+| Successive reconnects each met another failure | The wait grows by 4 s for one known failure, and by 11 s for several |
+| A join waited at a gateway without a stream | Its repeated probes are a disturbance |
+| A stall ended before a ping was overdue | Such a ping forbids the refusal for delay |
+| A rejoin through two cut-off endpoints was awaited, and then refused for its delay | Delay refuses no answer after a reconnect |
+| A 900 ms player met three cut-off endpoints in turn, for 15.3 s | A lost stream counts as several failures |
+
+The price falls on a room whose player never returns: about 12 s after a failover, and 21 s after the loss of a gateway.
+
+Open: a delayed join of an older session can still evict a newer one. Ordering sessions needs a counter from the client.

@@ -118,7 +118,7 @@ final class ClosedQuestions {
         return answer.reactionMicros() < winCondition.winnerReactionMicros()
                 && (correctChoices == null || (answer.choice() != null && correctChoices.contains(answer.choice())))
                 && ReactionBounds.findViolation(
-                                answer.reactionMicros(), late.evidence(), 0, winCondition.settings(), roomSettings)
+                                answer.reactionMicros(), late.evidence(), winCondition.settings(), roomSettings)
                         == null;
     }
 }

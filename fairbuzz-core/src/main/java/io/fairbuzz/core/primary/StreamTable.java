@@ -120,7 +120,7 @@ final class StreamTable {
                 long overdueMicros = stream.getSilenceMicros() - Timeouts.getHeartbeatMicros(stream.status.active());
                 clock.getPathClock().recordDisturbance(now - overdueMicros, now);
                 if (stalledMicros > Timeouts.STREAM_LOSS_MICROS) {
-                    failures.recordFailure(now);
+                    failures.recordPossiblePartition(now);
                 }
             }
             if (stalledMicros > Timeouts.STREAM_LOSS_MICROS) {

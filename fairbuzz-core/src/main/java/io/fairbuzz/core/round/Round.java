@@ -102,7 +102,7 @@ public final class Round {
                 : RefusalReason.findParticipationRefusal(participant.eligible(), participant.passed());
         if (refusal == null) {
             refusal = ReactionBounds.findViolation(
-                    answer.reactionMicros(), evidence, rejoinCount, decided.getSettings(), roomSettings);
+                    answer.reactionMicros(), evidence, decided.getSettings(), roomSettings);
         }
         JudgedAnswer judged = new JudgedAnswer(answer, refusal, evidence);
         decided.bindAnswer(playerId, judged);

@@ -18,6 +18,12 @@ public final class EndpointFailures {
         latestAt = Math.max(latestAt, failedAt);
     }
 
+    /** Records that a gateway is unreachable. The same partition may cut off further endpoints, each of which costs an attempt. */
+    public void recordPossiblePartition(long now) {
+        previousAt = now;
+        latestAt = now;
+    }
+
     public long getLatestTime() {
         return latestAt;
     }

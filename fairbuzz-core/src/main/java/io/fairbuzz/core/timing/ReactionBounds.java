@@ -14,13 +14,10 @@ public final class ReactionBounds {
 
     private ReactionBounds() {}
 
-    /** Returns the first violated limit in order of precedence, or null. {@code rejoinCount} counts the player's joins during the question. */
+    /** Returns the first violated limit in order of precedence, or null.  */
     public static @Nullable RefusalReason findViolation(
-            long reactionMicros,
-            AnswerEvidence evidence,
-            int rejoinCount,
-            QuestionSettings question,
-            RoomSettings room) {
+            long reactionMicros, AnswerEvidence evidence, QuestionSettings question, RoomSettings room) {
+
         long maxRoundTripMicros = evidence.maxRoundTripMicros();
         if (maxRoundTripMicros != Durations.UNKNOWN
                 && reactionMicros > maxRoundTripMicros + Timeouts.getTimerToleranceMicros(maxRoundTripMicros)) {
@@ -32,14 +29,15 @@ public final class ReactionBounds {
         if (reactionMicros < question.minReactionMicros()) {
             return RefusalReason.FALSE_START;
         }
-        long maxDelayMicros = room.maxLinkDelayMicros()
-                + (evidence.reconnected() ? Math.max(1, rejoinCount) * Timeouts.RECONNECT_ALLOWANCE_MICROS : 0);
+        if (evidence.reconnected()) {
+            // Failed attempts are invisible, and the answer may first have been sent on another connection. Its delay
+            // is flagged.
+            return null;
+        }
         boolean delayedWithoutDoubt =
-                !evidence.failover() && evidence.minRoundTripMicros() - reactionMicros > maxDelayMicros;
-        // After a rejoin, the answer may first have been sent on another connection.
-        boolean disproved = !evidence.reconnected()
-                && evidence.probes() != null
-                && evidence.probes().holdMicros() - reactionMicros > MAX_HOLD_EXCESS_MICROS;
+                !evidence.failover() && evidence.minRoundTripMicros() - reactionMicros > room.maxLinkDelayMicros();
+        boolean disproved =
+                evidence.probes() != null && evidence.probes().holdMicros() - reactionMicros > MAX_HOLD_EXCESS_MICROS;
         return delayedWithoutDoubt || disproved ? RefusalReason.EXCESSIVE_DELAY : null;
     }
 }

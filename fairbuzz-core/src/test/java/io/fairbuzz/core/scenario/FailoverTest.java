@@ -94,7 +94,7 @@ class FailoverTest {
     void reconnectWaitEndsAndTheAbandonedSeatExpires() {
         shard.gatewayA.paused = true;
         shard.openQuestion(1, 600);
-        shard.advanceMillis(15_500);
+        shard.advanceMillis(22_500);
         assertThat(second.frames).endsWith("ruling 1 winner=null NO_ANSWER");
         shard.advanceMillis(300_000);
         assertThat(((HostReply.RoomState) shard.runQuery(new HostRequest.GetRoom(ShardFixture.ROOM))).playerCount())
