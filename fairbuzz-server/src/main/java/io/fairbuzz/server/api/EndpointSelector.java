@@ -18,6 +18,9 @@ public final class EndpointSelector {
 
     private static final int MIN_ENDPOINT_COUNT = 3;
 
+    /** A failed gateway's players spread over this many nodes. Each also costs streams, for players who merely reconnect. */
+    private static final int FALLBACK_NODE_COUNT = 8;
+
     private final ClusterView cluster;
 
     public EndpointSelector(ClusterView cluster) {
@@ -69,10 +72,10 @@ public final class EndpointSelector {
         return candidates.getUrls(cluster.getFallbackEndpoints());
     }
 
-    /** Draws from all members, so that a failed gateway's players do not all join the two other replicas. */
     private @Nullable Member selectFirstFallback(Member gateway, long seed) {
         List<Member> members = cluster.getAvailableMembers();
-        int firstIndex = new SplittableRandom(seed).nextInt();
+        int firstIndex = new SplittableRandom(gateway.nodeId().hashCode()).nextInt(1 << 30)
+                + new SplittableRandom(seed).nextInt(FALLBACK_NODE_COUNT);
         for (long offset = 0; offset < members.size(); offset++) {
             Member member = getCyclic(members, firstIndex + offset);
             if (!member.machine().equals(gateway.machine())) {
