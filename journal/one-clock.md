@@ -86,4 +86,16 @@ failing seeds. The last two came from runs on real nodes.
 
 The price falls on a room whose player never returns: about 12 s after a failover, and 21 s after the loss of a gateway.
 
+That zero was on the seeds that had guided the fixes. A change to the simulated players then altered every trace, and
+12 of 100,000 seeds fail on the same rules plus the last two changes:
+
+| Seeds | Failure |
+|---|---|
+| 1304, 42862 | Lost: the player's own connection died silently, and the next endpoint was failing unnoticed |
+| 37537, 93317 | Lost: several failed reconnects on a slow link outlasted a new primary's wait by under 1 s |
+| 96488 | Lost: a stall of 20% of a few connections went undetected |
+| 15822, 23871, 54688 | A delay estimate beyond the checker's bound; not diagnosed |
+| 21432, 27975 | A missing ruling or prompt frame; not diagnosed |
+| 82466, 82585 | `unverified_round_trip` without a full restart; not diagnosed |
+
 Open: a delayed join of an older session can still evict a newer one. Ordering sessions needs a counter from the client.
