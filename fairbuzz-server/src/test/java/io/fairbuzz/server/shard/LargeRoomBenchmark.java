@@ -243,7 +243,8 @@ final class LargeRoomBenchmark implements ReplicaEnvironment {
         long startCpuNanos = THREADS.getCurrentThreadCpuTime();
         long startWallNanos = System.nanoTime();
         task.run();
-        boolean busy = replica.flush() == 0 || !entries.isEmpty();
+        // A paced entry is due within 10 ms.
+        boolean busy = replica.flush() <= 10_000 || !entries.isEmpty();
         long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
         phase.maxWallNanos = Math.max(phase.maxWallNanos, System.nanoTime() - startWallNanos);
         phase.maxCpuNanos = Math.max(phase.maxCpuNanos, cpuNanos);
