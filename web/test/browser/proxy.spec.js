@@ -1,0 +1,95 @@
+// A browser runs one WebSocket handshake at a time for each address, and deploy/nginx.conf gives all nodes one address.
+import { execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { createServer } from 'node:net';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { expect } from '@playwright/test';
+import { REPOSITORY_DIRECTORY, stopProcess } from './support/cluster.js';
+import { test } from './support/fixtures.js';
+import { listenOnFreePort } from './support/link-proxy.js';
+import { PlayerPage } from './support/player-page.js';
+
+test.use({ ignoreHTTPSErrors: true });
+
+test('the faster player wins when their node pauses behind nginx', async ({
+  browserName,
+  page,
+  cluster,
+  room,
+  joinPlayer,
+}) => {
+  test.skip(browserName !== 'chromium', 'Playwright cannot make Firefox accept the certificate.');
+  const { primary } = await room.fetchStatus();
+  const [pausedNode] = cluster.nodes.filter((node) => node.node_id === primary);
+  const [healthyNode] = cluster.nodes.filter((node) => node !== pausedNode);
+  const portProbe = createServer();
+  const address = `127.0.0.1:${await listenOnFreePort(portProbe)}`;
+  await once(portProbe.close(), 'close');
+  const directory = mkdtempSync(join(tmpdir(), 'fairbuzz-nginx-'));
+  const nodeAddresses = cluster.nodes.map((node) => new URL(node.http_url).host);
+  const nginx = startNginx(directory, address, nodeAddresses);
+  try {
+    // Has the effect of the client.url settings that nginx.conf describes.
+    await page.addInitScript(
+      ({ address, nodeAddresses }) => {
+        /** @type {(url: unknown) => string} */
+        const mapUrl = (url) =>
+          nodeAddresses.reduce(
+            (text, host, index) => text.replace(`://${host}/`, `s://${address}/n${index + 1}/`),
+            String(url),
+          );
+        const directFetch = fetch;
+        globalThis.fetch = (url, options) => directFetch(mapUrl(url), options);
+        globalThis.WebSocket = class extends WebSocket {
+          /** @param {string | URL} url */
+          constructor(url) {
+            super(mapUrl(url));
+          }
+        };
+      },
+      { address, nodeAddresses },
+    );
+    const fast = await PlayerPage.create(page);
+    const joinUrl = await room.createJoinUrl('fast', `https://${address}/${primary}`);
+    await expect(() => fast.joinRoom(joinUrl)).toPass();
+    expect(fast.socketUrls).toEqual([`wss://${address}/${primary}/v1/play`]);
+    const slow = await joinPlayer('slow', healthyNode.http_url);
+    await room.openQuestion({ answer_window_ms: 10_000, close_after: { answer_count: 1, trailing_ms: 0 } });
+    await fast.buzzer.hover();
+
+    process.kill(pausedNode.pid, 'SIGSTOP');
+    await fast.buzzer.click();
+    await slow.page.waitForTimeout(1500);
+    await slow.page.keyboard.press(' '); // The buzzer is gone if the faster answer has arrived by now.
+
+    await expect(fast.outcome).toContainText('You won!', { timeout: 30_000 });
+    await expect(fast.connection).toHaveText('Connected');
+    expect(fast.socketUrls.length).toBeGreaterThan(1);
+  } finally {
+    process.kill(pausedNode.pid, 'SIGCONT');
+    await stopProcess(nginx);
+    rmSync(directory, { recursive: true });
+  }
+});
+
+/**
+ * @param {string} directory
+ * @param {string} address
+ * @param {string[]} nodeAddresses
+ */
+function startNginx(directory, address, nodeAddresses) {
+  const request = 'req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout privkey.pem -out fullchain.pem';
+  execFileSync('openssl', request.split(' '), { cwd: directory, stdio: 'pipe' });
+  const siteConfig = readFileSync(join(REPOSITORY_DIRECTORY, 'deploy/nginx.conf'), 'utf8')
+    .replaceAll(/10\.0\.0\.(\d):7400/g, (_, number) => nodeAddresses[number - 1])
+    .replaceAll('/etc/ssl/quiz', directory)
+    .replace('listen 443', `listen ${address}`);
+  const tempPaths = ['client_body', 'proxy', 'fastcgi', 'uwsgi', 'scgi'].map((name) => `${name}_temp_path temp;`);
+  writeFileSync(
+    join(directory, 'nginx.conf'),
+    `daemon off; pid nginx.pid; events {} http { access_log off; ${tempPaths.join(' ')}\n${siteConfig} }`,
+  );
+  return spawn('nginx', ['-p', directory, '-c', 'nginx.conf', '-e', 'stderr'], { stdio: 'inherit' });
+}
