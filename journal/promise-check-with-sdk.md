@@ -25,6 +25,13 @@ Release 0.1.0 with 30 players and four faults (SIGTERM, reset, stall, proxy paus
 | A ruling was readable after its room's deletion | Followers served stored rulings without confirming the commit index, which was correct before deletion existed |
 | 5 of 124 honest winners were flagged on steady slow links, up to 7 s after a join | A new connection's usual round trip is capped until samples span 2.5 s, because one handoff would otherwise hide a false report |
 | A report of 150 ms for 517 ms won without a flag | The link was slow for its first 4 s and then fast for 10 s, and only every eighth ping refreshed the usual round trip |
+| A player who reloaded during a full restart got no prompt | The primary withheld it without the question's age, and the simulation exempted that |
+| On five machines, a partition got an honest answer refused as `excessive_delay` | Two cut-off endpoints cost 10 s. That extended the wait, but was no disturbance for the verdict |
+| `split_partition`, added to reproduce that, instead lost a prompt: 1 of 1,724 answers | Three cut-off endpoints cost 15 s, and the wait allowed for one |
+
+All but the flags on new connections were fixed. On commit 19e1e79, five runs with 72 faults lost no planned answer, and 2 were
+inconclusive. One check failed: a restarted node took back its leadership during a question that it had not seen open, and
+gave 2 entries `unverified_round_trip`. The run on five machines was not repeated.
 
 A review of the merged Java checker found six checks that were weaker than their predecessors or the promise. The worst
 exempted any ruling that said `time_limit`, however early.
