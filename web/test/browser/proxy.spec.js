@@ -60,13 +60,15 @@ test('the faster player wins when their node pauses behind nginx', async ({
     await fast.buzzer.hover();
 
     process.kill(pausedNode.pid, 'SIGSTOP');
+    await page.waitForTimeout(300);
     await fast.buzzer.click();
-    await slow.page.waitForTimeout(1500);
+    await slow.page.waitForTimeout(1200);
     await slow.page.keyboard.press(' '); // The buzzer is gone if the faster answer has arrived by now.
 
     await expect(fast.outcome).toContainText('You won!', { timeout: 30_000 });
     await expect(fast.connection).toHaveText('Connected');
     expect(fast.socketUrls.length).toBeGreaterThan(1);
+    expect(slow.sentMessages.some(({ type }) => type === 'answer' || type === 'pass')).toBe(true);
   } finally {
     process.kill(pausedNode.pid, 'SIGCONT');
     await stopProcess(nginx);
