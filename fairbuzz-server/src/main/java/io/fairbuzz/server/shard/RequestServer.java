@@ -95,9 +95,17 @@ final class RequestServer implements AutoCloseable {
 
     /** Reads at a commit index that a quorum confirms after this call. Even a stored ruling needs that: its room may be deleted. */
     private CompletableFuture<HostReply> readCurrent(HostedReplica hosted, HostRequest request) {
+        // The store is read during the quorum's round trip.
         return hosted.getLog()
                 .confirmRead()
-                .thenComposeAsync(_ -> runSteps(hosted, startQuery(hosted, request)), hosted.thread);
+                .thenCombine(findStoredRuling(hosted, request), (_, stored) -> stored)
+                .thenComposeAsync(
+                        stored -> stored.isPresent()
+                                        && request instanceof HostRequest.GetRuling read
+                                        && !hosted.archive.getRooms().isDeleted(read.roomId())
+                                ? CompletableFuture.completedFuture(stored.get())
+                                : runSteps(hosted, startQuery(hosted, request)),
+                        hosted.thread);
     }
 
     private static QueryStep startQuery(HostedReplica hosted, HostRequest request) {
