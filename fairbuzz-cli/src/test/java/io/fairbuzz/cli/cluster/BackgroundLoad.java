@@ -2,10 +2,10 @@ package io.fairbuzz.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fairbuzz.cli.launcher.JavaCommand;
 import io.fairbuzz.loadtest.faults.Polling;
+import io.fairbuzz.loadtest.history.HistoryFile;
+import io.fairbuzz.loadtest.history.RoomHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,8 +39,25 @@ record BackgroundLoad(Process process, Path logFile, int roundCount) implements 
                 Duration.ofMinutes(2));
     }
 
-    JsonNode readReport() throws IOException {
-        return new ObjectMapper().readTree(logFile.resolveSibling("report.json").toFile());
+    record RulingWait(int roomIndex, int round, double maxMillis) {}
+
+    List<RulingWait> readRulingWaits() throws IOException {
+        List<List<String>> rows = Files.readAllLines(logFile.resolveSibling("rooms.csv")).stream()
+                .map(line -> List.of(line.split(",", -1)))
+                .toList();
+        int waitIndex = rows.getFirst().indexOf("ruling_wait_max_ms");
+        return rows.stream()
+                .skip(1)
+                .map(row -> new RulingWait(
+                        Integer.parseInt(row.get(0)),
+                        Integer.parseInt(row.get(2)),
+                        Double.parseDouble(row.get(waitIndex))))
+                .toList();
+    }
+
+    /** Returns the rooms of the first worker, which is the only one at the default size. */
+    List<RoomHistory> readRooms() throws IOException {
+        return HistoryFile.readRooms(logFile.resolveSibling("history-0.jsonl.gz"));
     }
 
     /** Asserts that rounds were still being played up to this call. */

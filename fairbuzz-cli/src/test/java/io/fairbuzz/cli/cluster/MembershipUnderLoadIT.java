@@ -79,6 +79,7 @@ class MembershipUnderLoadIT extends ClusterFixture {
         LocalCluster.initializeDirectory(directory, 7, Map.of("cluster.replication_factor", "5"));
         cluster = LocalCluster.start(LocalClusterOptions.of(directory, 7));
         try (BackgroundLoad load = BackgroundLoad.startLoad(cluster.getManifestFile(), 14)) {
+            long killedAt = System.currentTimeMillis() * 1000;
             cluster.killNode("n1");
             cluster.killNode("n2");
             waitForStatus("the loss of the control leader", status -> status.controlLeader() == null);
@@ -87,13 +88,27 @@ class MembershipUnderLoadIT extends ClusterFixture {
             }
             load.waitForRound(7);
 
+            long restartedAt = System.currentTimeMillis() * 1000;
             cluster.restartNode("n1");
             cluster.restartNode("n2");
             waitUntilHealthy(7);
             load.assertPassed();
-            assertThat(load.readReport().at("/ruling_wait_ms/max").asDouble())
-                    .as("the longest ruling wait, in a control outage of over 20,000 ms")
-                    .isBetween(1.0, 10_000.0);
+            var waits = load.readRulingWaits();
+            var rooms = load.readRooms();
+            assertThat(waits).isNotEmpty();
+            // A leave during the failover can be lost. That room waits out the reconnect allowance, but not the control
+            // outage.
+            assertThat(waits).filteredOn(wait -> wait.maxMillis() > 10_000).allSatisfy(wait -> {
+                var room = rooms.stream()
+                        .filter(each -> each.roomIndex == wait.roomIndex())
+                        .findFirst()
+                        .orElseThrow();
+                long ruledAt = room.findFirstRulingReadAt(wait.round());
+                assertThat(room.players)
+                        .anyMatch(
+                                player -> player.leftAt > killedAt - 1_000_000 && player.leftAt < killedAt + 7_000_000);
+                assertThat(ruledAt).isBetween(killedAt, restartedAt);
+            });
         }
     }
 
