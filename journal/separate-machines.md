@@ -64,7 +64,8 @@ library.
 | 3 | The same, one event loop | 147, 142, 120, 162 | 645 to 746 | |
 | 3 | The same, two loops without pinning | 99, 86, 90, 119 | 737 to 796 | |
 
-A and B also had lower compile thresholds, which we dropped because compilation during bursts hardly fell.
+A and B also had lower compile thresholds. Compilation during bursts hardly fell, but we kept them because the p99 of the
+first 5,000 ruling reads after a restart fell from between 8.5 and 10.4 ms to 7.2 ms (one run).
 
 - **Collectors.** G1 and Parallel save 15% of the CPU, but on one machine their pauses fell into bursts. ZGC stays.
 - **C2 with an AOT cache** gave about 60 ms in later rounds on one machine, against 75. It still compiled for 30 s and more
