@@ -91,11 +91,15 @@ That zero was on the seeds that had guided the fixes. A change to the simulated 
 
 | Seeds | Failure |
 |---|---|
-| 1304, 42862 | Lost: the player's own connection died silently, and the next endpoint was failing unnoticed |
-| 37537, 93317 | Lost: several failed reconnects on a slow link outlasted a new primary's wait by under 1 s |
-| 96488 | Lost: a stall of 20% of a few connections went undetected |
-| 15822, 23871, 54688 | A delay estimate beyond the checker's bound; not diagnosed |
-| 21432, 27975 | A missing ruling or prompt frame; not diagnosed |
-| 82466, 82585 | `unverified_round_trip` without a full restart; not diagnosed |
+| 42862 | Lost: the client abandoned its connection and first tried a node without power. Its answer came 0.26 s after the ruling. A known failure extended a silent player's wait only after 7 s of silence |
+| 1304 | Lost: the client abandoned its connection, and its join was queued at an overloaded node until 0.18 s after the ruling. A gateway reports queued joins only on its streams, and no overloaded gateway had one to this shard |
+| 37537 | Lost: a congested player twice met the former primary, which was cut off, and joined 0.76 s after the ruling. The new primary counted the failover as one failure, and waited 11.5 s |
+| 93317 | Lost: three nodes failed within 4 s, before the term began, and a 900 ms player joined 0.99 s after the ruling. The new primary again counted one failure |
+| 96488 | Lost: a stall held 2 of a node's 16 connections for 2.4 s. The node reported normal reception until 0.57 s after the ruling, so the player counted as a lone silent one |
+| 23871, 54688 | A delay estimate of 19.5 and 9.8 s on a mobile link, after several pauses. The allowance is capped by `max_link_delay_ms`. The sample that caused it was not identified |
+| 15822 | A delay estimate beyond the checker's bound; not diagnosed |
+| 21432 | A missing ruling frame: the player vanished 4 ms after reading the receipt and 0.77 s after the ruling, and returned three rulings later |
+| 27975 | A missing frame; not diagnosed |
+| 82466, 82585 | `unverified_round_trip` without a full restart: the primary lost power for under 70 ms and was elected again. Its new clock has no reading from before the opening |
 
 Open: a delayed join of an older session can still evict a newer one. Ordering sessions needs a counter from the client.
