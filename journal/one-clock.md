@@ -102,4 +102,18 @@ That zero was on the seeds that had guided the fixes. A change to the simulated 
 | 27975 | A missing frame; not diagnosed |
 | 82466, 82585 | `unverified_round_trip` without a full restart: the primary lost power for under 70 ms and was elected again. Its new clock has no reading from before the opening |
 
+Two changes are in `experiments/longer-failover-wait`. They are not adopted, because they lengthen waits after every failover,
+leave two causes, and have run on only 3,200 seeds:
+
+| Change | Evidence in the trace | Price |
+|---|---|---|
+| A new primary assumes several failures | In 37537 and 93317 the player joins on the same connection as before, within 0.1 s of the same time, and the question is still open | A player who never returns costs 18.5 s after a failover, up from 11.5 s |
+| A silence within 20 s of a node failure gets one join timeout | 42862 is identical up to the former ruling, and the answer is accepted 0.21 s later | 4 s from the deadline, or from the away timeout if that follows |
+
+Mass disconnects and partial silences do not trigger the second rule, because clients alone can cause them.
+
+Seed 1304 passes under the second rule only because a node had failed 9 s earlier. Its cause remains: a gateway would have to
+report queued joins to shards for which it has no stream. Seed 96488 still fails: accepting its answer needs a longer wait
+for a lone silent player, or an earlier detection of small stalls. Seeds 15822 and 27975 pass, with no evidence that their causes are gone.
+
 Open: a delayed join of an older session can still evict a newer one. Ordering sessions needs a counter from the client.
