@@ -7,8 +7,8 @@ import java.util.OptionalInt;
  * and snapshots. A release also supports its predecessor's {@code max}, so that nodes can be upgraded one at a time.
  */
 public record ProtocolVersions(int min, int max) {
-    /** Version 1, of release 0.1.0, has neither negotiation nor cluster IDs. */
-    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(2, 2);
+    /** Release 0.N.0 introduced version N. Version 1 has neither negotiation nor cluster IDs. */
+    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(2, 3);
 
     /** Returns the highest version in both ranges. */
     OptionalInt negotiateVersion(ProtocolVersions other) {
