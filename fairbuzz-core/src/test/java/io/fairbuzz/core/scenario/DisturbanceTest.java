@@ -69,7 +69,7 @@ class DisturbanceTest {
         shard.advanceMillis(5000);
         fastest.silent = true;
         openQuestionAndAnswer();
-        shard.advanceMillis(8200);
+        shard.advanceMillis(9400);
         assertThat(other.frames).endsWith("receipt 300");
         shard.advanceMillis(300);
 
@@ -121,7 +121,7 @@ class DisturbanceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6900, receipt 200", "7100, refusal LATE"})
+    @CsvSource({"8100, receipt 200", "8300, refusal LATE"})
     void endedConnectionGetsTheReconnectAllowance(int absenceMillis, String expectedReply) {
         shard.advanceMillis(5000);
         openQuestionAndAnswer();

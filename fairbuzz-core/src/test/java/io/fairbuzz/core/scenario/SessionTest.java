@@ -89,7 +89,7 @@ class SessionTest {
         var other = shard.joinPlayer(shard.gatewayA, "other");
         original.silent = true;
         other.silent = true;
-        shard.advanceMillis(12_500);
+        shard.advanceMillis(13_700);
         assertThat(original.frames).endsWith("close IDLE_TIMEOUT");
         shard.openQuestion(1, 600);
         shard.advanceMillis(500);

@@ -31,7 +31,9 @@ final class ShardFixture implements ReplicaEnvironment {
     static final String ROOM = "r0-0123456789abcdef";
 
     final TestGateway gatewayA;
+    /** Runs on the primary's node. */
     final TestGateway gatewayB;
+
     long now = 1_000_000_000;
     boolean commitsHeld;
     int lateWinnerCount;
@@ -54,6 +56,7 @@ final class ShardFixture implements ReplicaEnvironment {
     final class TestGateway implements ShardNetwork {
         final long id;
         final Gateway core;
+        final SilenceMonitor silenceMonitor = new SilenceMonitor();
         final Queue<Runnable> inbox = new ArrayDeque<>();
         boolean paused;
         boolean promptsHeld;
@@ -63,7 +66,7 @@ final class ShardFixture implements ReplicaEnvironment {
 
         TestGateway(long id) {
             this.id = id;
-            core = new Gateway(id, () -> now, new StampSigner(List.of(new byte[32])), this, new SilenceMonitor());
+            core = new Gateway(id, () -> now, new StampSigner(List.of(new byte[32])), this, silenceMonitor);
         }
 
         @Override
@@ -94,6 +97,7 @@ final class ShardFixture implements ReplicaEnvironment {
             if (!paused) {
                 while (!promptsHeld && core.sendQueuedPrompts()) {}
                 core.tick(now, new GatewayLoad(false, packetsQueued, false, 0));
+                silenceMonitor.setAcceptingUntil(id, core.getAcceptingUntil());
             }
         }
     }
@@ -262,5 +266,10 @@ final class ShardFixture implements ReplicaEnvironment {
     @Override
     public void observeLateWinner() {
         lateWinnerCount++;
+    }
+
+    @Override
+    public SilenceMonitor findSilenceMonitor() {
+        return gatewayB.silenceMonitor;
     }
 }
