@@ -33,6 +33,11 @@ final class BulkScheduler {
         this.workers = workers;
     }
 
+    /** Returns an empty scheduler with the same counts and no limit on allocation. */
+    BulkScheduler createUnpacedCopy() {
+        return new BulkScheduler(workers, maxRunningCount, maxWaitingCount, Long.MAX_VALUE);
+    }
+
     /**
      * An operation counts as running until the worker tasks that its result triggers have started. Cancelling the result
      * skips an operation that still waits.

@@ -25,12 +25,14 @@ final class SchedulingShardClient implements ShardClient {
 
     private final ShardClient client;
     private final BulkScheduler scheduler;
-    private final BulkScheduler questionScheduler;
+    private final ShardReadScheduler listScheduler;
+    private final ShardReadScheduler questionScheduler;
 
     SchedulingShardClient(ShardClient client, BulkScheduler scheduler, BulkScheduler questionScheduler) {
         this.client = client;
         this.scheduler = scheduler;
-        this.questionScheduler = questionScheduler;
+        this.listScheduler = new ShardReadScheduler(scheduler);
+        this.questionScheduler = new ShardReadScheduler(questionScheduler);
     }
 
     @Override
@@ -38,16 +40,18 @@ final class SchedulingShardClient implements ShardClient {
         Cancellation cancellation = Cancellation.getCurrent();
         Supplier<CompletableFuture<HostReply>> send = () -> client.sendRequest(shard, request);
         return switch (request) {
-            case HostRequest.GetRuling read -> readRuling(read, page -> client.sendRequest(shard, page), cancellation);
+            case HostRequest.GetRuling read ->
+                readRuling(shard, read, page -> client.sendRequest(shard, page), cancellation);
             case HostRequest.GetFeed read -> readFeed(shard, read, cancellation);
             case HostRequest.ListAnswers list ->
-                scheduleRead(list.roomId(), list.limit() * LARGE_ITEM_WEIGHT, send, cancellation);
-            case HostRequest.ListQuestions list -> readQuestions(list.roomId(), send, cancellation);
-            case HostRequest.GetQuestion read -> readQuestions(read.roomId(), send, cancellation);
-            case HostRequest.ListPlayers list -> scheduleRead(list.roomId(), list.limit(), send, cancellation);
-            case HostRequest.ListRooms list -> scheduleRead(Integer.toString(shard), list.limit(), send, cancellation);
+                scheduleRead(shard, list.roomId(), list.limit() * LARGE_ITEM_WEIGHT, send, cancellation);
+            case HostRequest.ListQuestions list -> readQuestions(shard, list.roomId(), send, cancellation);
+            case HostRequest.GetQuestion read -> readQuestions(shard, read.roomId(), send, cancellation);
+            case HostRequest.ListPlayers list -> scheduleRead(shard, list.roomId(), list.limit(), send, cancellation);
+            case HostRequest.ListRooms list ->
+                scheduleRead(shard, Integer.toString(shard), list.limit(), send, cancellation);
             case HostRequest.ExportValues _ ->
-                scheduleRead(Integer.toString(shard), BACKUP_PAGE_WEIGHT, send, cancellation);
+                scheduleRead(shard, Integer.toString(shard), BACKUP_PAGE_WEIGHT, send, cancellation);
             // The bulk work is the signing, which follows the reply.
             case HostRequest.ReserveTokens tokens
             when tokens.tokenCount() > MAX_SMALL_ITEM_COUNT ->
@@ -62,10 +66,11 @@ final class SchedulingShardClient implements ShardClient {
 
     @Override
     public CompletableFuture<HostReply> readLocalRuling(int shard, HostRequest.GetRuling request) {
-        return readRuling(request, page -> client.readLocalRuling(shard, page), Cancellation.getCurrent());
+        return readRuling(shard, request, page -> client.readLocalRuling(shard, page), Cancellation.getCurrent());
     }
 
     private CompletableFuture<HostReply> readRuling(
+            int shard,
             HostRequest.GetRuling read,
             Function<HostRequest.GetRuling, CompletableFuture<HostReply>> reader,
             Cancellation cancellation) {
@@ -77,6 +82,7 @@ final class SchedulingShardClient implements ShardClient {
                                 && shortLimit
                                         < Math.min(read.limit(), page.summary().rankedCount() - read.offset())
                         ? scheduleRead(
+                                shard,
                                 read.roomId(),
                                 Math.min(read.limit(), page.summary().rankedCount()),
                                 () -> reader.apply(read),
@@ -94,6 +100,7 @@ final class SchedulingShardClient implements ShardClient {
                                 && shortLimit < read.limit()
                                 && page.cursor() - read.after() >= shortLimit
                         ? scheduleRead(
+                                shard,
                                 Integer.toString(shard),
                                 read.limit(),
                                 () -> client.sendRequest(shard, read),
@@ -103,14 +110,18 @@ final class SchedulingShardClient implements ShardClient {
 
     /** A stored body may have 1 MiB and has no short form, so these reads are limited by their count. */
     private CompletableFuture<HostReply> readQuestions(
-            String roomId, Supplier<CompletableFuture<HostReply>> read, Cancellation cancellation) {
-        return cancellation.registerFuture(questionScheduler.submitOperation(roomId, 0, read));
+            int shard, String roomId, Supplier<CompletableFuture<HostReply>> read, Cancellation cancellation) {
+        return questionScheduler.submitRead(shard, roomId, 0, read, cancellation);
     }
 
     private CompletableFuture<HostReply> scheduleRead(
-            String key, int itemCount, Supplier<CompletableFuture<HostReply>> read, Cancellation cancellation) {
+            int shard,
+            String key,
+            int itemCount,
+            Supplier<CompletableFuture<HostReply>> read,
+            Cancellation cancellation) {
         return itemCount <= MAX_SMALL_ITEM_COUNT
                 ? read.get()
-                : cancellation.registerFuture(scheduler.submitOperation(key, itemCount * ALLOCATION_PER_ITEM, read));
+                : listScheduler.submitRead(shard, key, itemCount * ALLOCATION_PER_ITEM, read, cancellation);
     }
 }
