@@ -84,4 +84,9 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has an invalid key or certificate file, and would not restart. Its log names the cause."
+          summary: "{{ $labels.instance }} has an invalid key or certificate file. `fairbuzz status` names the cause."
+      - alert: FairbuzzCertificateExpiring
+        expr: fairbuzz_tls_certificate_renewal_due == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires soon or has expired. Renew it."

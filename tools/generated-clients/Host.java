@@ -52,7 +52,7 @@ void main(String[] arguments) throws Exception {
     }
 
     assertEqual(api.getClusterStatus().getNodes().size(), 1);
-    assertEqual(api.getSigningKeys().getKeys().size(), 1);
+    assertEqual(api.getSigningKeys().getKeys().size(), 2);
     api.createQrCode(new QrCodeRequest().text("a"));
     api.exportBackupPage(0, null);
     api.getMetrics();

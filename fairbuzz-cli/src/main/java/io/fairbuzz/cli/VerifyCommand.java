@@ -116,6 +116,11 @@ final class VerifyCommand implements Callable<Integer> {
             Certificate content = signed.verify(keys);
             String question = describeQuestion(content.roomId(), content.question());
             signedDigestsByQuestion.put(question, content.digest());
+            Optional<String> mismatch = findDigestMismatch(content.digest());
+            if (mismatch.isPresent()) {
+                reportFailure("certificate " + question + ": " + mismatch.get());
+                return;
+            }
             printLine("OK certificate " + question + " digest=" + content.digest() + " judgement_count="
                     + content.judgements().size() + " voided=" + content.voided() + " current_winner="
                     + content.winner());
@@ -144,7 +149,8 @@ final class VerifyCommand implements Callable<Integer> {
 
     private void reportRuling(CheckedRuling checked) {
         Ruling ruling = checked.header();
-        findUntrustedDigest(ruling)
+        findDigestMismatch(ruling.digest())
+                .or(() -> findUnsignedDigest(ruling))
                 .or(checked::defect)
                 .ifPresentOrElse(
                         defect -> reportFailure(describeRuling(ruling) + ": " + defect),
@@ -153,10 +159,13 @@ final class VerifyCommand implements Callable<Integer> {
                                 + (keysFile == null ? "unchecked" : "valid")));
     }
 
-    private Optional<String> findUntrustedDigest(Ruling ruling) {
-        if (expectedDigest != null && !expectedDigest.equalsIgnoreCase(ruling.digest())) {
-            return Optional.of("digest=" + ruling.digest() + ", but --digest=" + expectedDigest);
-        }
+    private Optional<String> findDigestMismatch(String digest) {
+        return expectedDigest == null || expectedDigest.equalsIgnoreCase(digest)
+                ? Optional.empty()
+                : Optional.of("digest=" + digest + ", but --digest=" + expectedDigest);
+    }
+
+    private Optional<String> findUnsignedDigest(Ruling ruling) {
         String signedDigest = signedDigestsByQuestion.get(describeRuling(ruling));
         if (keysFile == null || ruling.digest().equalsIgnoreCase(signedDigest)) {
             return Optional.empty();

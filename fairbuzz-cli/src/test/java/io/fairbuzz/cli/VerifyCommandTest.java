@@ -72,6 +72,18 @@ class VerifyCommandTest {
     }
 
     @Test
+    void comparesTheExpectedDigestWithACertificate() throws IOException {
+        String certificate = encodeJson(signer.signCertificate(CERTIFICATE));
+        assertThat(runVerify(certificate, "--keys", writeKeys(), "--digest", "0".repeat(64)))
+                .isEqualTo(1);
+        assertThat(output.toString())
+                .contains("FAIL certificate", "--digest=000")
+                .doesNotContain("OK");
+        assertThat(runVerify(certificate, "--keys", writeKeys(), "--digest", DIGEST))
+                .isZero();
+    }
+
+    @Test
     void rejectsAnEditedRulingWithARecomputedDigest() throws IOException {
         String edited = createPage(0, 3).replace("\"reaction_us\":100", "\"reaction_us\":101");
         String forgedDigest = RulingDigest.computeDigest(HostJson.decode(edited.getBytes(UTF_8), Ruling.class));

@@ -94,9 +94,7 @@ public final class HostApi implements AutoCloseable {
         Gauge.builder("fairbuzz.ready", () -> isReady.getAsBoolean() ? 1 : 0)
                 .description("1 if the node is ready, else 0")
                 .register(registry);
-        Gauge.builder("fairbuzz.reload.failed", () -> security.hasReloadFailure() ? 1 : 0)
-                .description("1 if a changed key or certificate file is invalid, else 0")
-                .register(registry);
+        security.registerMeters(registry);
         connectionServices = new HttpConnection.Services(
                 new Router(routes, security),
                 new RequestDispatcher(workers, bulkScheduler, registry),

@@ -26,9 +26,7 @@ public final class CertificateSigner {
     private final List<Ed25519PrivateKeyParameters> privateKeys;
 
     public CertificateSigner(KeyFile keys) {
-        // Backends hold the API and token keys; only nodes hold the stamp key.
-        List<String> secrets = keys.signingKeys().isEmpty() ? List.of(keys.stampKey()) : keys.signingKeys();
-        privateKeys = secrets.stream()
+        privateKeys = keys.listSigningSecrets().stream()
                 .map(secret -> new Ed25519PrivateKeyParameters(
                         Sha256.createDigest().digest((DERIVATION_PREFIX + secret).getBytes(US_ASCII))))
                 .toList();

@@ -2,19 +2,32 @@ package io.fairbuzz.server.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fairbuzz.core.codec.Sha256;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** API keys, player tokens and TLS of the client port. Thread-safe. Changed files take effect without a restart. */
@@ -24,12 +37,18 @@ public final class ClientSecurity implements AutoCloseable {
     private final ScheduledExecutorService reloadExecutor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("key-reload").daemon().factory());
     private final ReloadingValue<KeyFile> keys;
-    private final @Nullable ReloadingValue<SslContext> tlsContext;
+    private final @Nullable ReloadingValue<ClientTls> tlsContext;
+    private final String stampKey;
+
+    /** Keys that were deleted from a key file that is invalid, so that a typo cannot undo their revocation. */
+    private volatile Set<String> revokedApiKeys = Set.of();
+
     private @Nullable CertificateSigner signer;
     private @Nullable KeyFile signerKeys;
 
-    private ClientSecurity(ReloadingValue<KeyFile> keys, @Nullable ReloadingValue<SslContext> tlsContext) {
+    private ClientSecurity(ReloadingValue<KeyFile> keys, @Nullable ReloadingValue<ClientTls> tlsContext) {
         this.keys = keys;
+        this.stampKey = keys.get().stampKey();
         this.tlsContext = tlsContext;
     }
 
@@ -37,18 +56,18 @@ public final class ClientSecurity implements AutoCloseable {
     public static ClientSecurity start(ClientSecurityConfig config, InetAddress bindAddress) throws IOException {
         Path certificateFile = config.tlsCertificateFile();
         Path privateKeyFile = config.tlsPrivateKeyFile();
-        ReloadingValue<SslContext> tlsContext = null;
+        ReloadingValue<ClientTls> tlsContext = null;
         if (certificateFile != null && privateKeyFile != null) {
             tlsContext = new ReloadingValue<>(
                     List.of(certificateFile, privateKeyFile),
-                    () -> ClientTls.loadContext(certificateFile, privateKeyFile));
+                    previous -> ClientTls.loadFiles(certificateFile, privateKeyFile, previous));
         } else if (!bindAddress.isLoopbackAddress() && !config.behindTlsProxy()) {
             throw new IllegalArgumentException(
                     "refusing to serve plaintext on " + bindAddress.getHostAddress()
                             + ": set client.tls.certificate_file and client.tls.private_key_file, or client.behind_tls_proxy=true if a proxy terminates TLS");
         }
         ClientSecurity security = new ClientSecurity(
-                new ReloadingValue<>(List.of(config.keysFile()), () -> KeyFile.read(config.keysFile())), tlsContext);
+                new ReloadingValue<>(List.of(config.keysFile()), _ -> KeyFile.read(config.keysFile())), tlsContext);
         security.reloadExecutor.scheduleWithFixedDelay(
                 security::reloadFiles, RELOAD_INTERVAL_SECONDS, RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
         return security;
@@ -57,7 +76,7 @@ public final class ClientSecurity implements AutoCloseable {
     /** Returns an instance with constant keys and no TLS. */
     public static ClientSecurity fromKeys(KeyFile keys) {
         try {
-            return new ClientSecurity(new ReloadingValue<>(List.of(), () -> keys), null);
+            return new ClientSecurity(new ReloadingValue<>(List.of(), _ -> keys), null);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -65,6 +84,9 @@ public final class ClientSecurity implements AutoCloseable {
 
     /** Returns the privilege of {@code apiKey}: {@link Access#PUBLIC} for an unknown key. */
     public Access getAccess(String apiKey) {
+        if (containsKey(revokedApiKeys, apiKey)) {
+            return Access.PUBLIC;
+        }
         KeyFile currentKeys = keys.get();
         if (containsKey(currentKeys.apiKeys(), apiKey)) {
             return Access.WRITE;
@@ -103,17 +125,69 @@ public final class ClientSecurity implements AutoCloseable {
     }
 
     public byte[] getStampKey() {
-        return keys.get().stampKey().getBytes(UTF_8);
+        return stampKey.getBytes(UTF_8);
     }
 
     /** Returns the source of the TLS context for each new connection, or null for plaintext. */
     public @Nullable Supplier<SslContext> getTlsContextSupplier() {
-        return tlsContext;
+        ReloadingValue<ClientTls> tls = tlsContext;
+        return tls == null ? null : () -> tls.get().context();
+    }
+
+    public SecurityReport createReport() {
+        KeyFile currentKeys = keys.get();
+        List<String> problems = new ArrayList<>();
+        listReloadFailures()
+                .forEach(failure ->
+                        problems.add("A changed file is invalid, so its previous content is in use: " + failure + "."));
+        if (!currentKeys.stampKey().equals(stampKey)) {
+            problems.add(
+                    "The stamp_key of client.keys_file differs from the one in use. Restore it, or stop all nodes before you start any.");
+        }
+        if (tlsContext != null && tlsContext.get().needsRenewal(Instant.now())) {
+            problems.add(
+                    "Renew client.tls.certificate_file: " + tlsContext.get().describeValidity() + ".");
+        }
+        return new SecurityReport(
+                Map.of(
+                        "api_keys",
+                        computeFingerprint(currentKeys.apiKeys()),
+                        "read_only_api_keys",
+                        computeFingerprint(currentKeys.readOnlyApiKeys()),
+                        "token_keys",
+                        computeFingerprint(currentKeys.tokenKeys()),
+                        "signing_keys",
+                        computeFingerprint(currentKeys.signingKeys()),
+                        "publish_stamp_key",
+                        Boolean.toString(currentKeys.listSigningSecrets().contains(currentKeys.stampKey())),
+                        SecurityReport.STAMP_KEY_FIELD,
+                        computeFingerprint(List.of(stampKey))),
+                problems);
+    }
+
+    public void registerMeters(MeterRegistry registry) {
+        Gauge.builder("fairbuzz.reload.failed", () -> hasReloadFailure() ? 1 : 0)
+                .description("1 if a changed key or certificate file is invalid, else 0")
+                .register(registry);
+        ReloadingValue<ClientTls> tls = tlsContext;
+        if (tls != null) {
+            Gauge.builder(
+                            "fairbuzz.tls.certificate.expiry",
+                            () -> tls.get().notAfter().getEpochSecond())
+                    .description("The Unix time at which the client port's certificate chain expires")
+                    .baseUnit("seconds")
+                    .register(registry);
+            Gauge.builder(
+                            "fairbuzz.tls.certificate.renewal.due",
+                            () -> tls.get().needsRenewal(Instant.now()) ? 1 : 0)
+                    .description("1 if the client port's certificate chain expires soon or is not valid, else 0")
+                    .register(registry);
+        }
     }
 
     /** Returns whether a file on disk is invalid, so that its previous content is still in use. */
-    public boolean hasReloadFailure() {
-        return keys.hasReloadFailure() || (tlsContext != null && tlsContext.hasReloadFailure());
+    boolean hasReloadFailure() {
+        return !listReloadFailures().isEmpty();
     }
 
     @Override
@@ -123,12 +197,17 @@ public final class ClientSecurity implements AutoCloseable {
 
     void reloadFiles() {
         keys.reloadIfChanged();
+        List<ByteBuffer> rejectedContents = keys.getRejectedContents();
+        Set<String> deletedKeys = new HashSet<>(rejectedContents.isEmpty() ? Set.of() : revokedApiKeys);
+        rejectedContents.forEach(content -> deletedKeys.addAll(
+                keys.get().findDeletedApiKeys(UTF_8.decode(content.duplicate()).toString())));
+        revokedApiKeys = deletedKeys;
         if (tlsContext != null) {
             tlsContext.reloadIfChanged();
         }
     }
 
-    private static boolean containsKey(List<String> validKeys, String key) {
+    private static boolean containsKey(Collection<String> validKeys, String key) {
         byte[] keyBytes = key.getBytes(UTF_8);
         for (String validKey : validKeys) {
             if (MessageDigest.isEqual(keyBytes, validKey.getBytes(UTF_8))) {
@@ -136,5 +215,17 @@ public final class ClientSecurity implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    private List<String> listReloadFailures() {
+        return Stream.of(keys.findReloadFailure(), tlsContext == null ? null : tlsContext.findReloadFailure())
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static String computeFingerprint(List<String> secrets) {
+        return HexFormat.of()
+                .formatHex(
+                        Sha256.hashText("fairbuzz-key-fingerprint:" + String.join(" ", new TreeSet<>(secrets))), 0, 8);
     }
 }

@@ -12,14 +12,42 @@ import java.security.InvalidKeyException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Builds the TLS context of the client port from PEM files. */
-final class ClientTls {
-    private ClientTls() {}
+/** The TLS context of the client port, with the period in which every certificate of its chain is valid. */
+record ClientTls(SslContext context, Instant notBefore, Instant notAfter) {
+    private static final Duration MAX_WARNING_PERIOD = Duration.ofDays(14);
 
-    static SslContext loadContext(Path certificateFile, Path privateKeyFile) throws IOException {
+    /** Automatic renewal usually happens with a third of the lifetime left, so the warning starts at a fifth. */
+    boolean needsRenewal(Instant now) {
+        Duration remaining = Duration.between(now, notAfter);
+        return !isValid(now)
+                || (remaining.compareTo(MAX_WARNING_PERIOD) < 0
+                        && remaining.compareTo(
+                                        Duration.between(notBefore, notAfter).dividedBy(5))
+                                < 0);
+    }
+
+    String describeValidity() {
+        return "the certificate chain is valid only from " + notBefore + " until " + notAfter;
+    }
+
+    private boolean isValid(Instant now) {
+        return !now.isBefore(notBefore) && !now.isAfter(notAfter);
+    }
+
+    /**
+     * Refuses a chain outside its validity period while {@code previous} is valid. A starting node accepts it, because
+     * its replicas are needed even if no client can connect.
+     */
+    static ClientTls loadFiles(Path certificateFile, Path privateKeyFile, @Nullable ClientTls previous)
+            throws IOException {
         try (InputStream input = Files.newInputStream(certificateFile)) {
             X509Certificate[] chain = CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
                     .map(X509Certificate.class::cast)
@@ -29,9 +57,23 @@ final class ClientTls {
             if (chain.length == 0 || !isKeyPair(chain[0].getPublicKey(), privateKey)) {
                 throw new InvalidKeyException("the private key does not match the first certificate");
             }
-            return SslContextBuilder.forServer(privateKey, chain)
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
+            ClientTls loaded = new ClientTls(
+                    SslContextBuilder.forServer(privateKey, chain)
+                            .protocols("TLSv1.3", "TLSv1.2")
+                            .build(),
+                    Stream.of(chain)
+                            .map(certificate -> certificate.getNotBefore().toInstant())
+                            .max(Instant::compareTo)
+                            .orElseThrow(),
+                    Stream.of(chain)
+                            .map(certificate -> certificate.getNotAfter().toInstant())
+                            .min(Instant::compareTo)
+                            .orElseThrow());
+            Instant now = Instant.now();
+            if (previous != null && previous.isValid(now) && !loaded.isValid(now)) {
+                throw new CertificateException(loaded.describeValidity());
+            }
+            return loaded;
         } catch (GeneralSecurityException | IOException e) {
             throw new IOException(
                     "client.tls.certificate_file=" + certificateFile + ", client.tls.private_key_file=" + privateKeyFile

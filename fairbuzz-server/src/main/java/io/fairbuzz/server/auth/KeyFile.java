@@ -1,6 +1,8 @@
 package io.fairbuzz.server.auth;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.protocol.host.HostJson;
@@ -10,7 +12,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param tokenKeys HS256 keys of player tokens, used as UTF-8 bytes; the first one signs
  * @param signingKeys secrets of {@link CertificateSigner}; the first one signs; empty in a file of release 0.1.0
  * @param stampKey the MAC key of prompt stamps; read only when a node starts
+ * @param publishStampKey false withdraws the public key that derives from {@code stampKey}; null means true
  */
 public record KeyFile(
         int version,
@@ -27,7 +33,8 @@ public record KeyFile(
         List<String> readOnlyApiKeys,
         List<String> tokenKeys,
         List<String> signingKeys,
-        String stampKey) {
+        String stampKey,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean publishStampKey) {
     private static final int FORMAT_VERSION = 1;
     private static final Pattern KEY_PATTERN = Pattern.compile("[!-~]{32,512}");
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -50,7 +57,8 @@ public record KeyFile(
                 List.of(generateKey()),
                 List.of(generateKey()),
                 List.of(generateKey()),
-                generateKey());
+                generateKey(),
+                null);
     }
 
     /** Reads {@code file}. An error message never quotes the file's values. */
@@ -61,6 +69,7 @@ public record KeyFile(
                     .with(
                             DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
                             DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .readValue(file.toFile());
             if (keys == null) {
                 throw new IOException("client.keys_file=" + file + " is not a JSON object");
@@ -70,7 +79,8 @@ public record KeyFile(
             // Jackson's own message can quote a secret, so it is neither copied nor chained.
             String reason = e.getCause() instanceof IllegalArgumentException cause
                     ? cause.getMessage()
-                    : "invalid JSON or unknown field at " + e.getLocation().offsetDescription();
+                    : "invalid JSON, or an unknown or repeated field, at "
+                            + e.getLocation().offsetDescription();
             throw new IOException("client.keys_file=" + file + ": " + reason);
         }
     }
@@ -79,6 +89,29 @@ public record KeyFile(
     public void write(Path file) throws IOException {
         String json = HostJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this);
         DurableFiles.replaceFile(file, (json + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the secrets whose public keys are published. The first one signs. */
+    List<String> listSigningSecrets() {
+        // The stamp key signs until signingKeys is set, and those certificates must stay verifiable.
+        return signingKeys.isEmpty() || !Boolean.FALSE.equals(publishStampKey)
+                ? Stream.concat(signingKeys.stream(), Stream.of(stampKey))
+                        .distinct()
+                        .toList()
+                : signingKeys;
+    }
+
+    /**
+     * Returns the API keys that were deleted from {@code invalidText}, a later version of this file. Returns none if the
+     * text may be truncated or unrelated, or if an escape sequence could hide a key.
+     */
+    Set<String> findDeletedApiKeys(String invalidText) {
+        if (!invalidText.contains(stampKey) || !invalidText.strip().endsWith("}") || invalidText.contains("\\")) {
+            return Set.of();
+        }
+        return Stream.concat(apiKeys.stream(), readOnlyApiKeys.stream())
+                .filter(key -> !invalidText.contains(key))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Omits the secrets. */

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,12 +19,14 @@ final class ReloadingValue<T> implements Supplier<T> {
 
     @FunctionalInterface
     interface Loader<T> {
-        T loadValue() throws IOException;
+        /** {@code previous} is null for the first load. */
+        T loadValue(@Nullable T previous) throws IOException;
     }
 
     private final List<Path> files;
     private final Loader<T> loader;
     private List<ByteBuffer> loadedContents;
+    private List<ByteBuffer> lastContents;
     private volatile T value;
     private volatile @Nullable String lastFailure;
 
@@ -32,7 +35,8 @@ final class ReloadingValue<T> implements Supplier<T> {
         this.loader = loader;
         // Contents are read before the value, so that a change between the two reads causes another reload.
         this.loadedContents = readContents(files);
-        this.value = loader.loadValue();
+        this.lastContents = loadedContents;
+        this.value = loader.loadValue(null);
     }
 
     @Override
@@ -40,24 +44,31 @@ final class ReloadingValue<T> implements Supplier<T> {
         return value;
     }
 
-    boolean hasReloadFailure() {
-        return lastFailure != null;
+    @Nullable
+    String findReloadFailure() {
+        return lastFailure;
+    }
+
+    /** Returns the contents that were last read if the loader refused them, and otherwise an empty list. */
+    synchronized List<ByteBuffer> getRejectedContents() {
+        return lastContents.equals(loadedContents) ? List.of() : lastContents;
     }
 
     synchronized void reloadIfChanged() {
         try {
-            List<ByteBuffer> contents = readContents(files);
-            if (!contents.equals(loadedContents)) {
-                value = loader.loadValue();
-                loadedContents = contents;
+            lastContents = readContents(files);
+            if (!lastContents.equals(loadedContents)) {
+                value = loader.loadValue(value);
+                loadedContents = lastContents;
                 LOGGER.info("Reloaded {}", files);
             }
             lastFailure = null;
         } catch (IOException | RuntimeException e) {
-            if (!e.toString().equals(lastFailure)) {
-                LOGGER.error("Failed to reload {}; the previous content stays in use: {}", files, e.toString());
+            String failure = Objects.requireNonNullElse(e.getMessage(), e.toString());
+            if (!failure.equals(lastFailure)) {
+                LOGGER.error("Failed to reload {}; the previous content stays in use: {}", files, failure);
             }
-            lastFailure = e.toString();
+            lastFailure = failure;
         }
     }
 

@@ -8,6 +8,8 @@ import io.fairbuzz.protocol.signing.Certificate;
 import io.fairbuzz.protocol.signing.PublicSigningKey;
 import io.fairbuzz.protocol.signing.SignedCertificate;
 import io.fairbuzz.protocol.signing.SigningKeySet;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -137,7 +139,8 @@ class ClientSecurityTest {
                         List.of(
                                 newKeys.signingKeys().getFirst(),
                                 keys.signingKeys().getFirst()),
-                        keys.stampKey())
+                        keys.stampKey(),
+                        null)
                 .write(keysFile);
         security.reloadFiles();
         String newToken = security.issuePlayerToken("r", "ana", Duration.ofHours(1));
@@ -223,15 +226,106 @@ class ClientSecurityTest {
         }
     }
 
+    @Test
+    void revokesADeletedApiKeyDespiteATypoAndReportsTheFile() throws IOException {
+        String apiKey = keys.apiKeys().getFirst();
+        String validText = Files.readString(keysFile);
+        reloadKeys(validText.replace(apiKey + '"', "n".repeat(32) + "\","));
+        assertThat(security.getAccess(apiKey)).isEqualTo(Access.PUBLIC);
+        assertThat(security.getAccess(keys.readOnlyApiKeys().getFirst())).isEqualTo(Access.READ);
+        assertThat(security.createReport().problems())
+                .singleElement()
+                .asString()
+                .contains("invalid JSON");
+
+        reloadKeys("");
+        assertThat(security.getAccess(apiKey)).isEqualTo(Access.PUBLIC);
+
+        reloadKeys(validText);
+        assertThat(security.getAccess(apiKey)).isEqualTo(Access.WRITE);
+        assertThat(security.createReport().problems()).isEmpty();
+    }
+
+    @Test
+    void reportsARepeatedField() throws IOException {
+        reloadKeys(Files.readString(keysFile).replace("{", "{\"api_keys\":[\"" + "n".repeat(32) + "\"],"));
+        assertThat(security.createReport().problems())
+                .singleElement()
+                .asString()
+                .contains("repeated field");
+    }
+
+    @Test
+    void reportsAChangedStampKeyAndKeepsTheRunningOne() throws IOException {
+        SecurityReport initialReport = security.createReport();
+        reloadKeys(Files.readString(keysFile).replace(keys.stampKey(), "s".repeat(32)));
+        assertThat(security.createReport().hasEqualStampKey(initialReport)).isTrue();
+        assertThat(security.createReport().problems())
+                .singleElement()
+                .asString()
+                .contains("stamp_key");
+    }
+
+    @Test
+    void publishesTheDerivedKeyAfterSigningKeysAreAddedUntilItIsWithdrawn() throws Exception {
+        Certificate content = new Certificate("r", 1, "00", null, List.of(), false, "ana");
+        SignedCertificate signed = createSigner(List.of(), null).signCertificate(content);
+        assertThat(signed.verify(createSigner(keys.signingKeys(), null).getPublicKeys()))
+                .isEqualTo(content);
+        assertThatThrownBy(() ->
+                        signed.verify(createSigner(keys.signingKeys(), false).getPublicKeys()))
+                .hasMessageContaining("no trusted key");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-90, -1, false, 1", "1, 90, false, 1", "-80, 10, true, 1", "-70, 20, true, 0", "-4, 2, true, 0"})
+    void checksTheValidityPeriodOfAReloadedCertificate(
+            int startDay, int endDay, boolean expectedReload, int expectedProblemCount) throws Exception {
+        KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        try (ClientSecurity tls = ClientSecurity.start(
+                new ClientSecurityConfig(
+                        keysFile, writeCertificate(pair, "SHA256withECDSA"), writePrivateKey(pair), false),
+                InetAddress.getLoopbackAddress())) {
+            SslContext oldContext = tls.getTlsContextSupplier().get();
+            writeCertificate(pair, "SHA256withECDSA", startDay, endDay);
+            tls.reloadFiles();
+            assertThat(tls.getTlsContextSupplier().get() != oldContext).isEqualTo(expectedReload);
+            assertThat(tls.createReport().problems())
+                    .hasSize(expectedProblemCount)
+                    .allMatch(problem -> problem.contains("valid only from"));
+            PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+            tls.registerMeters(meters);
+            assertThat(meters.scrape())
+                    .contains(
+                            "fairbuzz_tls_certificate_expiry_seconds ",
+                            "fairbuzz_tls_certificate_renewal_due " + (expectedReload ? expectedProblemCount : 0)
+                                    + ".0");
+        }
+    }
+
+    private CertificateSigner createSigner(List<String> signingKeys, Boolean publishStampKey) {
+        return new CertificateSigner(new KeyFile(
+                1, keys.apiKeys(), List.of(), keys.tokenKeys(), signingKeys, keys.stampKey(), publishStampKey));
+    }
+
+    private void reloadKeys(String text) throws IOException {
+        Files.writeString(keysFile, text);
+        security.reloadFiles();
+    }
+
     private Path writeCertificate(KeyPair pair, String signatureAlgorithm) throws Exception {
+        return writeCertificate(pair, signatureAlgorithm, -1, 90);
+    }
+
+    private Path writeCertificate(KeyPair pair, String signatureAlgorithm, int startDay, int endDay) throws Exception {
         X500Name name = new X500Name("CN=localhost");
         return writePem(
                 "certificate.pem",
                 new JcaX509v3CertificateBuilder(
                                 name,
                                 BigInteger.ONE,
-                                Date.from(Instant.EPOCH),
-                                Date.from(Instant.now().plusSeconds(3_600)),
+                                Date.from(Instant.now().plus(Duration.ofDays(startDay))),
+                                Date.from(Instant.now().plus(Duration.ofDays(endDay))),
                                 name,
                                 pair.getPublic())
                         .build(new JcaContentSignerBuilder(signatureAlgorithm).build(pair.getPrivate())));
