@@ -8,8 +8,6 @@ import java.util.LinkedHashSet;
  * display, so a later prompt is fair. When prompts wait for too long, the gateway refuses new seats.
  */
 final class PromptPacer {
-    /** A shard's prompts wait while one of its answers has had no reply for this long. */
-    private static final long MAX_REPLY_DELAY_MICROS = 250_000;
     /** Prompts that wait for this long are later than any burst within the gateway's capacity makes them. */
     private static final long PACING_DELAY_MICROS = 1_000_000;
 
@@ -21,7 +19,6 @@ final class PromptPacer {
     /** The streams with queued prompts, least recently served first. */
     private final LinkedHashSet<ShardStream> streams = new LinkedHashSet<>();
 
-    private final PromptRateLimit rateLimit = new PromptRateLimit();
     private long refusingUntil = Long.MIN_VALUE;
 
     PromptPacer(ServiceClock clock) {
@@ -36,18 +33,15 @@ final class PromptPacer {
 
     /** Sends one group of prompts, and returns false if none can be sent now. */
     boolean sendQueuedPrompts() {
-        if (streams.isEmpty() || !rateLimit.isReady(clock.readClock())) {
-            return false;
-        }
         for (int remainingCount = streams.size(); remainingCount > 0; remainingCount--) {
             ShardStream stream = streams.removeFirst();
             boolean ready = stream.sessions.hasQueuedPrompts()
-                    && stream.sender.getReplyDelayMicros(clock.readClock()) <= MAX_REPLY_DELAY_MICROS;
+                    && stream.sender.getReplyDelayMicros(clock.readClock()) <= Gateway.MAX_WORK_AGE_MICROS;
             if (ready) {
                 if (stream.sessions.getPromptDelayMicros() > OVERLOAD_DELAY_MICROS) {
                     refusingUntil = clock.getServiceTime() + REFUSAL_MICROS;
                 }
-                sendGroup(stream.sessions);
+                stream.sessions.sendQueuedPrompts();
             }
             addStream(stream);
             if (ready) {
@@ -55,16 +49,6 @@ final class PromptPacer {
             }
         }
         return false;
-    }
-
-    private void sendGroup(ShardSessions sessions) {
-        long startedAt = clock.readClock();
-        int sentCount = sessions.sendQueuedPrompts();
-        long queuedCount = sessions.getQueuedPromptCount();
-        for (ShardStream other : streams) {
-            queuedCount += other.sessions.getQueuedPromptCount();
-        }
-        rateLimit.recordGroup(sentCount, startedAt, clock.readClock(), queuedCount);
     }
 
     static boolean isDelayingPrompts(ShardSessions sessions) {

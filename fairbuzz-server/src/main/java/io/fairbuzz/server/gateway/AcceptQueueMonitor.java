@@ -16,7 +16,7 @@ final class AcceptQueueMonitor extends ChannelInboundHandlerAdapter {
     private static final int OVERLOAD_BATCH_SIZE = 256;
 
     private final ConnectionAdmission admission;
-    private final Backlog backlog = new Backlog();
+    private final OverloadDetector backlog = new OverloadDetector();
     // By default the epoll transport accepts one connection for each poll, whatever maxMessagesPerRead is.
     private final MaxMessagesRecvByteBufAllocator allocator =
             new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false).maxMessagesPerRead(BATCH_SIZE);

@@ -41,9 +41,6 @@ final class SocketServer implements AutoCloseable {
     private static final RecvByteBufAllocator RECEIVE_ALLOCATOR =
             new AdaptiveRecvByteBufAllocator(2048, 2048, 65_536).maxMessagesPerRead(16);
 
-    /** A process with more CPUs is likely to share them, and a pinned loop cannot leave a CPU that another process uses. */
-    private static final int MAX_PINNED_LOOP_COUNT = 4;
-
     private final EventLoopGroup eventLoops;
     private final ConnectionAdmission admission;
     private final ConnectionBudget anonymousInput;
@@ -95,9 +92,6 @@ final class SocketServer implements AutoCloseable {
                             + binding.cause().getMessage(),
                     binding.cause());
         }
-        if (useEpoll && options.eventLoopCount() > 1 && options.eventLoopCount() <= MAX_PINNED_LOOP_COUNT) {
-            pinEventLoops(options.eventLoopCount());
-        }
     }
 
     InetSocketAddress getLocalAddress() {
@@ -111,14 +105,6 @@ final class SocketServer implements AutoCloseable {
     @Override
     public void close() {
         eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).syncUninterruptibly();
-    }
-
-    private void pinEventLoops(int loopCount) {
-        int nextIndex = 0;
-        for (EventExecutor loop : eventLoops) {
-            int loopIndex = nextIndex++;
-            loop.execute(() -> CpuAffinity.pinCurrentThread(loopIndex, loopCount));
-        }
     }
 
     private void initializeConnection(Channel channel, ClientPortOptions options, Duration handshakeTimeout) {
