@@ -1,20 +1,35 @@
 // Starts a baseline as one process for each CPU and describes it in a manifest for `fairbuzz load --cluster`.
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { writeFile } from 'node:fs/promises';
+import { mkdtemp, rm, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 
-export const PING_INTERVAL_MS = 2000;
+const PING_INTERVAL_MS = 2000;
 const START_TIMEOUT_MS = 30_000;
 const HOST = '127.0.0.1';
 
 /** @type {Record<string, string[]>} */
 export const BASELINE_COMMANDS = {
+  floor: [join(import.meta.dirname, 'floor/floor-server')],
   c: [join(import.meta.dirname, 'c/epoll-server')],
   // A larger young generation keeps most scavenges out of a burst.
   'socket.io': [process.execPath, '--max-semi-space-size=64', join(import.meta.dirname, 'socket-io/server.mjs')],
 };
+
+/**
+ * @param {string} name A key of BASELINE_COMMANDS.
+ * @param {{address: string, ports: number[], dataDirectory: string, ring: {host: string, port: number}[]}} server
+ *   `ring` has the first port of every server. The floor replicates to the two servers after its own.
+ * @returns {string[]}
+ */
+export function buildBaselineCommand(name, { address, ports, dataDirectory, ring }) {
+  const command = [...BASELINE_COMMANDS[name], address, String(ports), String(PING_INTERVAL_MS)];
+  if (name !== 'floor') return command;
+  const index = ring.findIndex(({ port }) => port === ports[0]);
+  const followers = [1, 2].map((offset) => ring[(index + offset) % ring.length]);
+  return [...command, dataDirectory, String(followers.map(({ host, port }) => `${host}:${port}`))];
+}
 
 /** @param {import("node:child_process").ChildProcess} child @param {string} httpUrl @returns {Promise<void>} */
 async function waitUntilReady(child, httpUrl) {
@@ -33,9 +48,11 @@ async function waitUntilReady(child, httpUrl) {
  * @returns {Promise<{manifestPath: string, stopProcesses: () => Promise<void>}>}
  */
 export async function startBaseline(name, cpus, basePort, directory) {
-  const servers = cpus.map((cpu, index) => {
-    const port = basePort + index;
-    const command = ['taskset', '-c', cpu, ...BASELINE_COMMANDS[name], HOST, port, PING_INTERVAL_MS].map(String);
+  const ring = cpus.map((_, index) => ({ host: HOST, port: basePort + 2 * index }));
+  const runDirectory = await mkdtemp(join(directory, 'data-'));
+  const servers = ring.map(({ port }, index) => {
+    const server = { address: HOST, ports: [port], dataDirectory: join(runDirectory, String(port)), ring };
+    const command = ['taskset', '-c', String(cpus[index]), ...buildBaselineCommand(name, server)];
     const child = spawn(command[0], command.slice(1), {
       stdio: 'inherit',
       env: { ...process.env, NODE_ENV: 'production' },
@@ -60,6 +77,7 @@ export async function startBaseline(name, cpus, basePort, directory) {
       process.off('exit', killProcesses);
       killProcesses();
       await Promise.all(servers.map(({ exited }) => exited));
+      await rm(runDirectory, { recursive: true });
     },
   };
 }

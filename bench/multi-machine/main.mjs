@@ -1,23 +1,24 @@
 // The command line of bench/machines.
-import { join, resolve } from 'node:path';
+import { resolve } from 'node:path';
 import { parseArgs } from 'node:util';
 import { parsePositiveInteger } from '../arguments.mjs';
 import { mergeResults } from './merge.mjs';
-import { prepareRun, readPlan } from './plan.mjs';
+import { GENERATOR_LAUNCHER, prepareRun, readPlan } from './plan.mjs';
 import { runHost } from './run.mjs';
 
 const USAGE = `usage:
   bench/machines prepare DIR --workload FILE --servers HOST,... --generators HOST,... [options]
-    --system NAME            fairbuzz (default), c or socket.io
+    --system NAME            fairbuzz (default), floor, c or socket.io
     --tls                    Fairbuzz terminates client TLS
-    --processes N            server processes on each machine (default: 1 for Fairbuzz, otherwise 2)
+    --processes N            server processes on each machine, or event loops of the floor (default: 1 for Fairbuzz, otherwise 2)
     --workers N              load workers on each generator machine (default 1)
     --rounds N               replaces the workload's number of rounds
     --kill ROUND:OFFSET_MS   kills the nodes of the last server, and restarts them 10 s later
     --set KEY=VALUE          a node setting; repeatable
     --worker-option OPTION   passed to each load worker; repeatable
-    --launcher PATH          the bin/fairbuzz of another checkout or release
-  bench/machines run DIR --host HOST --start-time UNIX_SECONDS --output DIR [--data-dir DIR] [--check-seconds N]
+    --launcher PATH          the nodes' bin/fairbuzz, of another checkout or release
+    --base-port P            first server port (default 7400); the first generator listens on P - 1
+  bench/machines run DIR --host HOST --output DIR [--data-dir DIR]
   bench/machines merge DIR --output DIR`;
 
 /** @returns {Promise<number>} The exit code. */
@@ -36,12 +37,11 @@ async function runCommand() {
       kill: { type: 'string' },
       set: { type: 'string', multiple: true, default: [] },
       'worker-option': { type: 'string', multiple: true, default: [] },
-      launcher: { type: 'string', default: join(import.meta.dirname, '../../bin/fairbuzz') },
+      launcher: { type: 'string', default: GENERATOR_LAUNCHER },
       host: { type: 'string' },
-      'start-time': { type: 'string' },
+      'base-port': { type: 'string', default: '7400' },
       output: { type: 'string' },
       'data-dir': { type: 'string' },
-      'check-seconds': { type: 'string', default: '30' },
     },
   });
   const [command, directory] = positionals;
@@ -59,14 +59,13 @@ async function runCommand() {
       roundCount: values.rounds ? parsePositiveInteger('rounds', values.rounds) : null,
       kill: values.kill ? { round, offsetMs } : null,
       launcher: resolve(values.launcher),
+      basePort: parsePositiveInteger('base-port', values['base-port']),
     });
     return 0;
   }
-  if (command === 'run' && directory && values.host && values['start-time'] && values.output) {
+  if (command === 'run' && directory && values.host && values.output) {
     return runHost(await readPlan(resolve(directory)), {
       host: values.host,
-      startSeconds: parsePositiveInteger('start-time', values['start-time']),
-      checkSeconds: parsePositiveInteger('check-seconds', values['check-seconds']),
       outputDirectory: resolve(values.output),
       dataDirectory: resolve(values['data-dir'] ?? directory),
     });

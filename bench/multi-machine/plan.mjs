@@ -1,11 +1,13 @@
 // The directory that describes one run to every machine: plan, workload, manifest and keys.
 import { execFileSync } from 'node:child_process';
+import { randomUUID } from 'node:crypto';
 import { mkdir, readFile, writeFile } from 'node:fs/promises';
 import { isIP } from 'node:net';
 import { join } from 'node:path';
 import { BASELINE_COMMANDS } from '../baselines.mjs';
 
-const BASE_PORT = 7400;
+/** Every system and revision gets the load of this checkout's generator. */
+export const GENERATOR_LAUNCHER = join(import.meta.dirname, '../../bin/fairbuzz');
 const SEED_COUNT = 3;
 
 /**
@@ -19,8 +21,9 @@ const SEED_COUNT = 3;
  * @property {string[]} workerOptions
  * @property {number | null} roundCount
  * @property {{round: number, offsetMs: number} | null} kill
- * @property {string} launcher
- * @typedef {Options & {directory: string, workload: {rounds: number, round_interval_ms: number}}} Plan
+ * @property {string} launcher Of the nodes.
+ * @property {number} basePort The barrier uses the port before it.
+ * @typedef {Options & {runId: string, directory: string, workload: {rounds: number, round_interval_ms: number}}} Plan
  * @typedef {{nodeId: string, host: string, port: number}} ServerProcess
  */
 
@@ -31,9 +34,9 @@ export const readJson = async (path) => JSON.parse(await readFile(path, 'utf8'))
  * Ports are distinct across machines, because a baseline puts its port in its room IDs and takes its ID from it.
  * @param {Options} options @returns {ServerProcess[]}
  */
-export function listProcesses({ system, servers, processCount }) {
+export function listProcesses({ system, servers, processCount, basePort }) {
   return Array.from({ length: servers.length * processCount }, (_, index) => {
-    const port = BASE_PORT + 2 * index;
+    const port = basePort + 2 * index;
     return { nodeId: `n${system === 'fairbuzz' ? index + 1 : port}`, host: servers[index % servers.length], port };
   });
 }
@@ -79,6 +82,8 @@ export async function prepareRun(directory, workloadPath, settings, options) {
   const isBaseline = Object.hasOwn(BASELINE_COMMANDS, options.system);
   if (!isBaseline && options.system !== 'fairbuzz') throw new Error(`--system=${options.system} is unknown`);
   if (isBaseline && options.tls) throw new Error(`--system=${options.system} does not support --tls`);
+  const hosts = [...options.servers, ...options.generators];
+  if (new Set(hosts).size < hosts.length) throw new Error(`--servers and --generators repeat a host: ${hosts}`);
   await mkdir(directory, { recursive: true });
   const workload = await readJson(workloadPath);
   const manifest = {
@@ -91,7 +96,7 @@ export async function prepareRun(directory, workloadPath, settings, options) {
   workload.rounds = options.roundCount ?? workload.rounds;
   await writeFile(join(directory, 'workload.json'), JSON.stringify(workload));
   await writeFile(join(directory, 'cluster.json'), JSON.stringify(manifest), { mode: 0o600 });
-  await writeFile(join(directory, 'plan.json'), JSON.stringify(options));
+  await writeFile(join(directory, 'plan.json'), JSON.stringify({ ...options, runId: randomUUID() }));
 }
 
 /** @param {string} directory @returns {Promise<Plan>} */

@@ -3,26 +3,51 @@ import { readdirSync, readFileSync } from 'node:fs';
 
 /**
  * @typedef {{runMs: number, waitMs: number, switchCount: number}} Usage `waitMs` is the time spent waiting for a core.
- * @typedef {Map<string, Usage & {name: string}>} Sample By thread ID.
+ * @typedef {Map<string, Usage & {name: string}>} Sample By thread.
  */
+
+const MS_PER_CLOCK_TICK = 10;
+
+/** Starts the names of the entries for the whole machine, which are no part of `total`. */
+const MACHINE_PREFIX = 'machine ';
+
+/** Ignores that the process or thread has exited. @param {() => void} readProcFiles */
+function runIfAlive(readProcFiles) {
+  try {
+    readProcFiles();
+  } catch (error) {
+    if (!['ENOENT', 'ESRCH'].includes(/** @type {NodeJS.ErrnoException} */ (error).code ?? '')) throw error;
+  }
+}
+
+/** @returns {Sample} The CPU time of all processes, and the time that the hypervisor took. */
+function sampleMachine() {
+  const [, user, nice, system, , , irq, softIrq, stolen] = readFileSync('/proc/stat', 'utf8')
+    .split(/ +/, 9)
+    .map(Number);
+  return new Map(
+    Object.entries({ busy: user + nice + system + irq + softIrq, stolen }).map(([name, tickCount]) => [
+      name,
+      { name: MACHINE_PREFIX + name, runMs: tickCount * MS_PER_CLOCK_TICK, waitMs: 0, switchCount: 0 },
+    ]),
+  );
+}
 
 /** @param {number[]} processIds @returns {Sample} Omits threads that exit meanwhile. */
 export function sampleThreads(processIds) {
-  /** @type {Sample} */
-  const sample = new Map();
-  for (const processId of processIds) {
-    for (const threadId of readdirSync(`/proc/${processId}/task`)) {
-      const directory = `/proc/${processId}/task/${threadId}`;
-      try {
-        const [runNanos, waitNanos, switchCount] = readFileSync(`${directory}/schedstat`, 'utf8')
-          .split(' ')
-          .map(Number);
-        const name = readFileSync(`${directory}/comm`, 'utf8').replace(/[-# ]*(\d.*)?\n/, '');
-        sample.set(threadId, { name, runMs: runNanos / 1e6, waitMs: waitNanos / 1e6, switchCount });
-      } catch (error) {
-        if (!['ENOENT', 'ESRCH'].includes(/** @type {NodeJS.ErrnoException} */ (error).code ?? '')) throw error;
-      }
-    }
+  const sample = sampleMachine();
+  /** @param {string} directory */
+  function addThread(directory) {
+    const [runNanos, waitNanos, switchCount] = readFileSync(`${directory}/schedstat`, 'utf8').split(' ').map(Number);
+    const name = readFileSync(`${directory}/comm`, 'utf8')
+      .replace(/^C\d Compiler.*/, 'compiler')
+      .replace(/[-# ]*(\d.*)?\n/, '');
+    sample.set(directory, { name, runMs: runNanos / 1e6, waitMs: waitNanos / 1e6, switchCount });
+  }
+  for (const directory of processIds.map((processId) => `/proc/${processId}/task`)) {
+    runIfAlive(() =>
+      readdirSync(directory).forEach((threadId) => runIfAlive(() => addThread(`${directory}/${threadId}`))),
+    );
   }
   return sample;
 }
@@ -32,7 +57,7 @@ export function subtractSamples(first, last) {
   /** @type {Record<string, Usage>} */
   const usageByName = {};
   for (const [threadId, thread] of last) {
-    for (const name of [thread.name, 'total']) {
+    for (const name of thread.name.startsWith(MACHINE_PREFIX) ? [thread.name] : [thread.name, 'total']) {
       const usage = (usageByName[name] ??= { runMs: 0, waitMs: 0, switchCount: 0 });
       for (const field of /** @type {const} */ (['runMs', 'waitMs', 'switchCount'])) {
         usage[field] += thread[field] - (first.get(threadId)?.[field] ?? 0);

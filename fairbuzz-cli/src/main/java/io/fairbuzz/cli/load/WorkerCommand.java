@@ -36,8 +36,14 @@ final class WorkerCommand implements Callable<Integer> {
     @Option(
             names = "--start-time",
             paramLabel = "SECONDS",
-            description = "The start of round 1 in Unix time, equal for all workers. Required.")
+            description = "The start of round 1 in Unix time, equal for all workers. Required without --interactive.")
     private @Nullable Long startEpochSeconds;
+
+    @Option(
+            names = "--interactive",
+            description = "Waits for a line of input after the warm-up, the joins and the rounds. "
+                    + "The second line is the start of round 1 in Unix milliseconds.")
+    private boolean isInteractive;
 
     @Option(names = "--room-ids", split = ",", paramLabel = "ID", description = "The output of `load create-rooms`.")
     private List<String> roomIds = new ArrayList<>();
@@ -82,11 +88,13 @@ final class WorkerCommand implements Callable<Integer> {
                         cpus.size() == threadCount ? cpus : List.of(),
                         options.standbyMode),
                 output.path());
-        if (startEpochSeconds == null) {
+        if (startEpochSeconds == null && !isInteractive) {
             runner.runCoordinated(parentLines, System.out::println);
             return 0;
         }
-        Findings findings = runner.runStandalone(Instant.ofEpochSecond(startEpochSeconds), System.out::println);
+        Findings findings = startEpochSeconds == null
+                ? runner.runInteractive(parentLines, System.out::println)
+                : runner.runStandalone(Instant.ofEpochSecond(startEpochSeconds), System.out::println);
         findings.examples.forEach((kind, texts) -> System.out.println(kind + ": " + texts.getFirst()));
         System.out.println("Worker " + workerIndex + (findings.hasFailure() ? " FAILED" : " PASSED"));
         return findings.hasFailure() ? 1 : 0;
@@ -108,6 +116,9 @@ final class WorkerCommand implements Callable<Integer> {
         if (workerIndex < 0 || workerIndex >= workerCount) {
             throw new IllegalArgumentException("--index " + workerIndex + " is outside 0 to " + (workerCount - 1));
         }
+        if (isInteractive && startEpochSeconds != null) {
+            throw new IllegalArgumentException("--interactive and --start-time exclude each other");
+        }
         if (threadCount < 1) {
             throw new IllegalArgumentException("--threads must be at least 1, but is " + threadCount);
         }
@@ -124,10 +135,13 @@ final class WorkerCommand implements Callable<Integer> {
         }
         Path manifestFile = WorkloadOptions.requireOption(options.manifestFile, "--cluster");
         List<String> arguments = new ArrayList<>(listArguments(manifestFile, workerIndex, roomIds, threadCount));
-        arguments.add("--start-time=" + WorkloadOptions.requireOption(startEpochSeconds, "--start-time"));
+        arguments.add(
+                isInteractive
+                        ? "--interactive"
+                        : "--start-time=" + WorkloadOptions.requireOption(startEpochSeconds, "--start-time"));
         return new ProcessBuilder(options.buildWorkerCommand(workload, List.of(), arguments))
                 .inheritIO()
-                .redirectInput(ProcessBuilder.Redirect.PIPE)
+                .redirectInput(isInteractive ? ProcessBuilder.Redirect.INHERIT : ProcessBuilder.Redirect.PIPE)
                 .start()
                 .waitFor();
     }

@@ -51,6 +51,27 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
         }
     }
 
+    /**
+     * Writes a line to {@code output} at the end of each phase, and starts the next at a line of {@code input}. The
+     * second such line is the start of round 1 in Unix milliseconds. Returns the findings for the unshared rooms.
+     */
+    public Findings runInteractive(BlockingQueue<String> input, Consumer<String> output)
+            throws IOException, InterruptedException {
+        Files.createDirectories(outputDirectory);
+        WarmUp.warmUpJit(options);
+        try (Worker worker = new Worker(options, _ -> {})) {
+            output.accept("warmed_up pid=" + ProcessHandle.current().pid());
+            input.take();
+            prepareRounds(worker);
+            output.accept("joined lead_ms=" + Coordinator.computeLeadMicros(options.workload()) / 1000);
+            long startAt = Long.parseLong(input.take()) * 1000;
+            worker.playRounds(startAt);
+            output.accept("played");
+            input.take();
+            return writeResults(worker, startAt);
+        }
+    }
+
     /** Plays under a {@link Coordinator}, which writes {@code input} and reads {@code output}. */
     public void runCoordinated(BlockingQueue<String> input, Consumer<String> output)
             throws IOException, InterruptedException {
@@ -69,17 +90,7 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
                     worker.getProgress(),
                     hasFaults ? worker.findLargestRoomGateway().orElse(null) : null));
             timer.scheduleAtFixedRate(statusSender, 0, STATUS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-            worker.createPlayers();
-            if (!worker.joinPlayers(RunClock.getTimeMicros() + JOIN_TIMEOUT_SECONDS * 1_000_000)) {
-                throw new IOException("only " + worker.getProgress().joinCount() + " players of worker "
-                        + options.workerIndex() + " joined within " + JOIN_TIMEOUT_SECONDS + " s");
-            }
-            WarmUp.waitUntilCompilerIsIdle();
-            if (!options.loopCpus().isEmpty()) {
-                // Compilations must not preempt the pinned event loops.
-                ThreadPriorities.setNiceValue(
-                        ProcessHandle.current().pid(), COMPILER_NICE_VALUE, name -> name.contains(" CompilerThre"));
-            }
+            prepareRounds(worker);
             statusSender.run();
             sender.accept(new WorkerMessage.PhaseEnd(Phase.JOIN));
             long startAt = Long.parseLong(input.take());
@@ -91,6 +102,20 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
             faultsEnd.join();
             writeResults(worker, startAt);
             sender.accept(new WorkerMessage.PhaseEnd(Phase.CHECK));
+        }
+    }
+
+    private void prepareRounds(Worker worker) throws IOException, InterruptedException {
+        worker.createPlayers();
+        if (!worker.joinPlayers(RunClock.getTimeMicros() + JOIN_TIMEOUT_SECONDS * 1_000_000)) {
+            throw new IOException("only " + worker.getProgress().joinCount() + " players of worker "
+                    + options.workerIndex() + " joined within " + JOIN_TIMEOUT_SECONDS + " s");
+        }
+        WarmUp.waitUntilCompilerIsIdle();
+        if (!options.loopCpus().isEmpty()) {
+            // Compilations must not preempt the pinned event loops.
+            ThreadPriorities.setNiceValue(
+                    ProcessHandle.current().pid(), COMPILER_NICE_VALUE, name -> name.contains(" CompilerThre"));
         }
     }
 
