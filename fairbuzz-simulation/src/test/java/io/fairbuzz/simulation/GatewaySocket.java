@@ -56,7 +56,9 @@ final class GatewaySocket implements PlayerConnection {
     void receiveClose(int closeCode) {
         enqueueFrame(_ -> {
             loop.process.sockets.remove(this);
-            if (session != null) {
+            if (session != null && closeCode == CloseCodes.GOING_AWAY) {
+                session.onSessionEnded();
+            } else if (session != null) {
                 session.onClosed(closeCode == CloseCodes.NORMAL);
             }
         });

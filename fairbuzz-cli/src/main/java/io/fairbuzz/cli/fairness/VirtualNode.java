@@ -119,4 +119,9 @@ final class VirtualNode implements ShardNetwork, ReplicaEnvironment {
             });
         }
     }
+
+    @Override
+    public int getProtocolVersion() {
+        return Integer.MAX_VALUE;
+    }
 }

@@ -10,4 +10,9 @@ public interface ShardNetwork {
 
     /** Sends without blocking or calling back. The packet may be lost. */
     void sendPacket(String nodeId, int shard, GatewayPacket packet);
+
+    /** Returns the protocol version that every member reads. A gateway must not send a message of a later one. */
+    default int getProtocolVersion() {
+        return Integer.MAX_VALUE;
+    }
 }

@@ -85,7 +85,7 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
-    /** Sets {@link Participant#promptWithheld}. Only the logs of release 0.1.0 hold this record. */
+    /** Sets {@link Participant#promptWithheld}. */
     record MarkPromptWithheld(String roomId, int question, String playerId, boolean withheld) implements LogRecord {
         @Override
         public void write(BinaryWriter writer) {
@@ -155,6 +155,19 @@ public sealed interface LogRecord extends Encodable {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(13).writeNumber(clockId).writeNumber(reading);
+        }
+    }
+
+    /** The open question has spent {@code servedMicros} under running primaries. No snapshot holds this lower bound. */
+    record MarkServedTime(String roomId, int question, long servedMicros) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return 3;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(14).writeString(roomId).writeNumber(question).writeNumber(servedMicros);
         }
     }
 
@@ -266,6 +279,7 @@ public sealed interface LogRecord extends Encodable {
                         reader.readString(), reader.readInt(), reader.readString(), reader.readBoolean());
             case 12 -> Ruling.read(reader, 2);
             case 13 -> new MarkClock(reader.readLong(), reader.readLong());
+            case 14 -> new MarkServedTime(reader.readString(), reader.readInt(), reader.readLong());
             case 20 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));
             case 21 -> new ClaimRoomId(reader.readString(), RoomClaim.read(reader));
             case 22 -> new InvitePlayers(reader.readString(), reader.readList(BinaryReader::readString));

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A player's state in an open question.
  *
  * @param seated whether the player had a seat at the opening, held by {@code sessionHash}
- * @param promptWithheld whether the current session began while the question had no known age, and so has had no prompt
+ * @param promptWithheld whether the player had no connection at the opening, and has not joined since
  */
 public record Participant(
         String playerId,

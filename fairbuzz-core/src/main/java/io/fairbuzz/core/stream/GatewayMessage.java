@@ -105,6 +105,16 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** Precedes the {@link Detach} of a client that has ended its session. {@code allowanceMicros} is that of its deadlines. */
+    record ReportSessionEnd(int handle, long allowanceMicros) implements GatewayMessage {
+        public static final int PROTOCOL_VERSION = 3;
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(21).writeNumber(handle).writeNumber(allowanceMicros);
+        }
+    }
+
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 ->
@@ -130,6 +140,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 5 -> new ReportAway(reader.readInt(), reader.readBoolean(), reader.readLong());
             case 6 -> new Detach(reader.readInt(), reader.readBoolean());
             case 20 -> new ReportTokenExpiry(reader.readInt());
+            case 21 -> new ReportSessionEnd(reader.readInt(), reader.readLong());
             default -> throw reader.createTagError(GatewayMessage.class);
         };
     }

@@ -47,6 +47,39 @@ public sealed interface GatewayPacket extends Encodable {
         }
     }
 
+    /** Asks another replica for the ages of the open questions. {@code reading} is of the sender's clock {@code clockId}. */
+    record AgeQuery(long clockId, long reading) implements GatewayPacket {
+        public static final int PROTOCOL_VERSION = 3;
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(4).writeNumber(clockId).writeNumber(reading);
+        }
+    }
+
+    /** Bounds on a question's age at the time at which an {@link AgeQuery} was answered. */
+    record AgeBounds(String roomId, int question, long minMicros, long maxMicros) implements Encodable {
+        static AgeBounds read(BinaryReader reader) {
+            return new AgeBounds(reader.readString(), reader.readInt(), reader.readLong(), reader.readLong());
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeString(roomId)
+                    .writeNumber(question)
+                    .writeNumber(minMicros)
+                    .writeNumber(maxMicros);
+        }
+    }
+
+    /** The reply to the {@link AgeQuery} with {@code clockId} and {@code reading}. */
+    record AgeReport(long clockId, long reading, List<AgeBounds> ages) implements GatewayPacket {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(5).writeNumber(clockId).writeNumber(reading).writeList(ages);
+        }
+    }
+
     static GatewayPacket read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Probe();
@@ -58,6 +91,8 @@ public sealed interface GatewayPacket extends Encodable {
                         GatewayStatus.read(reader),
                         reader.readList(GatewayMessage::read));
             case 3 -> new ClockReading(reader.readLong(), reader.readLong());
+            case 4 -> new AgeQuery(reader.readLong(), reader.readLong());
+            case 5 -> new AgeReport(reader.readLong(), reader.readLong(), reader.readList(AgeBounds::read));
             default -> throw reader.createTagError(GatewayPacket.class);
         };
     }

@@ -272,4 +272,9 @@ final class ShardFixture implements ReplicaEnvironment {
     public SilenceMonitor findSilenceMonitor() {
         return gatewayB.silenceMonitor;
     }
+
+    @Override
+    public int getProtocolVersion() {
+        return Integer.MAX_VALUE;
+    }
 }

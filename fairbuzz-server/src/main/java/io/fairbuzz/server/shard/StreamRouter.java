@@ -7,6 +7,7 @@ import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.gateway.ShardNetwork;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.stream.ReplicaPacket;
+import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
@@ -41,6 +42,7 @@ public final class StreamRouter {
     private final Map<Long, GatewayInbox> gateways = new ConcurrentHashMap<>();
     private final Map<Integer, ReplicaInbox> replicas = new ConcurrentHashMap<>();
     private final BurstThrottle burstThrottle = new BurstThrottle();
+    private final SilenceMonitor silenceMonitor = new SilenceMonitor();
 
     public StreamRouter(NodeTransport transport, ClusterView cluster) {
         this.transport = transport;
@@ -66,6 +68,11 @@ public final class StreamRouter {
             }
 
             @Override
+            public int getProtocolVersion() {
+                return cluster.getProtocolVersion();
+            }
+
+            @Override
             public void sendPacket(String nodeId, int shard, GatewayPacket packet) {
                 sendToReplica(nodeId, shard, gatewayId, packet);
             }
@@ -75,6 +82,17 @@ public final class StreamRouter {
     /** Returns the throttle that this node's gateways feed and its replicas obey. */
     public BurstThrottle getBurstThrottle() {
         return burstThrottle;
+    }
+
+    /** Returns what this node's gateways hear and accept, which its primaries read. */
+    public SilenceMonitor getSilenceMonitor() {
+        return silenceMonitor;
+    }
+
+    List<String> listOtherReplicas(int shard) {
+        return cluster.getReplicas(shard).stream()
+                .filter(nodeId -> !nodeId.equals(localNodeId))
+                .toList();
     }
 
     void registerReplica(int shard, ReplicaInbox inbox) {

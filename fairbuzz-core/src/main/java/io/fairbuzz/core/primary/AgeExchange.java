@@ -1,0 +1,96 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.Timeouts;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Gets the ages of open questions from the other replicas when this one cannot bound them, as after a restart. A delayed
+ * packet only widens the bounds.
+ */
+final class AgeExchange {
+    private static final long QUERY_INTERVAL_MICROS = 500_000;
+    private static final long TAKEOVER_QUERY_INTERVAL_MICROS = 50_000;
+
+    /** By then a follower that has just received an opening has heard of its commit. */
+    private static final long MAX_TAKEOVER_DELAY_MICROS = 600_000;
+
+    private final ReplicaEnvironment environment;
+    private final ShardState state;
+    private final QuestionAges ages;
+    private long nextQueryAt = Long.MIN_VALUE;
+    /** The queries that a takeover still waits for. A count, unlike a deadline, is not used up by a pause. */
+    private long takeoverQueryCount;
+
+    AgeExchange(ReplicaEnvironment environment, ShardState state, QuestionAges ages) {
+        this.environment = environment;
+        this.state = state;
+        this.ages = ages;
+    }
+
+    /** Call on election. The gateways replay their answers to a new primary at once, so it needs the ages first. */
+    void startTakeover() {
+        takeoverQueryCount = needsQuery() ? MAX_TAKEOVER_DELAY_MICROS / TAKEOVER_QUERY_INTERVAL_MICROS : 0;
+        nextQueryAt = Long.MIN_VALUE;
+    }
+
+    boolean isDelayingTakeover() {
+        return takeoverQueryCount > 0;
+    }
+
+    /** Returns the microseconds until a takeover needs the next call. Other queries cause no wake-up. */
+    long sendDueQueries() {
+        long now = environment.readClock();
+        if (now >= nextQueryAt) {
+            takeoverQueryCount = Math.max(0, takeoverQueryCount - 1);
+            nextQueryAt = now + (isDelayingTakeover() ? TAKEOVER_QUERY_INTERVAL_MICROS : QUERY_INTERVAL_MICROS);
+            if (needsQuery()) {
+                GatewayPacket query = new GatewayPacket.AgeQuery(environment.getClockId(), now);
+                environment.listOtherReplicas().forEach(nodeId -> environment.sendToReplica(nodeId, query));
+            }
+        }
+        return isDelayingTakeover() ? nextQueryAt - now : Timeouts.NEVER;
+    }
+
+    void answerQuery(String nodeId, GatewayPacket.AgeQuery query) {
+        environment.sendToReplica(nodeId, new GatewayPacket.AgeReport(query.clockId(), query.reading(), listBounds()));
+    }
+
+    void receiveReport(GatewayPacket.AgeReport report) {
+        if (report.clockId() != environment.getClockId()) {
+            return;
+        }
+        long now = environment.readClock();
+        for (GatewayPacket.AgeBounds bounds : report.ages()) {
+            if (state.findOpenQuestion(bounds.roomId(), bounds.question()) != null) {
+                ages.addBounds(bounds, report.reading(), now);
+            }
+        }
+        if (!needsQuery()) {
+            takeoverQueryCount = 0;
+        }
+    }
+
+    private boolean needsQuery() {
+        return ages.countBoundedAges() < state.getOpenQuestionCount()
+                && environment.getProtocolVersion() >= GatewayPacket.AgeQuery.PROTOCOL_VERSION
+                && !environment.listOtherReplicas().isEmpty();
+    }
+
+    private List<GatewayPacket.AgeBounds> listBounds() {
+        long now = environment.readClock();
+        List<GatewayPacket.AgeBounds> bounds = new ArrayList<>();
+        for (Room room : state.getLiveRooms()) {
+            QuestionAge age = ages.getAge(room.getId(), now);
+            if (age.openedEarliest() != null) {
+                bounds.add(new GatewayPacket.AgeBounds(
+                        room.getId(), room.getLastQuestion(), age.getMinMicros(now), age.getMaxMicros(now)));
+            }
+        }
+        return bounds;
+    }
+}

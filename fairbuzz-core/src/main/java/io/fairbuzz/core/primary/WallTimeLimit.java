@@ -1,0 +1,71 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.timing.Timeouts;
+
+/**
+ * The limit on the time for which one question is open under running primaries. Each primary logs that time at
+ * intervals, and the next one continues from the last record. Times are service times, so pauses do not count.
+ */
+final class WallTimeLimit {
+    /** Most questions close before their first record. */
+    private static final long MARK_INTERVAL_MICROS = 5_000_000;
+
+    /** After one failover, others may follow sooner than {@link #MARK_INTERVAL_MICROS}. */
+    private static final long INHERITED_MARK_INTERVAL_MICROS = 500_000;
+
+    /** A new primary leaves the gateways this long to replay the answers that they hold. */
+    private static final long MIN_REMAINING_MICROS = 2_000_000;
+
+    private final String roomId;
+    private final int question;
+    private final CommitPipeline pipeline;
+    private final ReplicaEnvironment environment;
+    private final ServiceClock clock;
+    private final long markIntervalMicros;
+    private final long openedAt;
+    private final long limitAt;
+    private long nextMarkAt;
+
+    WallTimeLimit(
+            Roster roster,
+            Question question,
+            QuestionAge age,
+            CommitPipeline pipeline,
+            ReplicaEnvironment environment,
+            ServiceClock clock) {
+        long serviceTime = clock.getServiceTime();
+        long limitMicros = question.getSettings().answerWindowMicros()
+                + roster.settings.maxLinkDelayMicros()
+                + Timeouts.WALL_TIME_LIMIT_MICROS;
+        this.roomId = roster.roomId;
+        this.question = question.getNumber();
+        this.pipeline = pipeline;
+        this.environment = environment;
+        this.clock = clock;
+        this.markIntervalMicros = age.inherited() ? INHERITED_MARK_INTERVAL_MICROS : MARK_INTERVAL_MICROS;
+        this.openedAt = serviceTime - age.servedMicros();
+        this.limitAt = Math.max(openedAt + limitMicros, serviceTime + MIN_REMAINING_MICROS);
+        this.nextMarkAt = serviceTime + markIntervalMicros;
+    }
+
+    boolean isReached() {
+        return clock.getServiceTime() >= limitAt;
+    }
+
+    /** Logs the served time if that is due. Returns the microseconds until the next record or the limit. */
+    long proposeDueMark() {
+        long serviceTime = clock.getServiceTime();
+        if (serviceTime >= nextMarkAt) {
+            nextMarkAt = serviceTime + markIntervalMicros;
+            LogRecord mark = new LogRecord.MarkServedTime(roomId, question, serviceTime - openedAt);
+            if (environment.getProtocolVersion() >= mark.getProtocolVersion()) {
+                pipeline.proposeRecord(mark);
+            }
+        }
+        return Math.min(nextMarkAt, limitAt) - serviceTime;
+    }
+}
