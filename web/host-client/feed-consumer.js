@@ -11,12 +11,18 @@ const RESTORED_PARTITION_INTERVAL_MS = 60_000;
 const FATAL_STATUSES = [400, 401, 403];
 
 /**
+ * `previousCursor` is the partition's saved cursor, as far as the consumer knows.
+ * @typedef {FeedEventPage & {previousCursor: string | undefined}} ConsumedPage
+ */
+
+/**
  * @typedef {object} FeedConsumerOptions
- * @property {(partition: string, page: FeedEventPage) => unknown} handlePage Processes a non-empty page, and may be
- *   async. Calls are serial for one partition and concurrent for different ones. If it throws, the partition is read
- *   again from the previous cursor.
- * @property {Record<string, string> | Map<string, string>} [cursors] Saved cursors by partition. Other partitions are
- *   read from their start.
+ * @property {(partition: string, page: ConsumedPage) => unknown} handlePage Processes a non-empty page, and may be
+ *   async. Calls are serial for one partition and concurrent for different ones.
+ * @property {(partition: string) => Promise<string | null | undefined> | string | null | undefined} [loadCursor] Reads
+ *   a partition's saved cursor, if any: before its first page, and after each exception from `handlePage`.
+ * @property {Record<string, string> | Map<string, string>} [cursors] Initial cursors by partition, in place of
+ *   `loadCursor`. Other partitions are read from their start.
  * @property {AbortSignal} [signal] Stops the consumer.
  * @property {(error: unknown) => void} [onError] Called before each retry. Default: `console.warn`.
  * @property {(partition: string, cursor: string | undefined) => void} [onRestore] Called once if the cluster was
@@ -24,22 +30,28 @@ const FATAL_STATUSES = [400, 401, 403];
  */
 
 /**
- * Follows every partition, including those that growth or a restore adds. A handler that saves `page.cursor` in the
- * transaction that processes the page sees each event exactly once across restarts.
+ * Follows every partition, including those that growth or a restore adds. A handler sees each event exactly once if
+ * its transaction replaces `page.previousCursor` with `page.cursor`, and fails if the saved cursor is another.
  * @param {HostClient} host
  * @param {FeedConsumerOptions} options
  * @returns {Promise<void>} Settles when no handler is running any more: resolves after `signal` aborts, and rejects
- *   after status 400, 401 or 403, or an exception from `onError`.
+ *   after status 400, 401 or 403, or an exception from `onError`. Without `loadCursor`, also rejects after an
+ *   exception from `handlePage`, whose transaction may have committed.
  */
 export async function consumeFeed(host, options) {
   if (typeof options.handlePage !== 'function') throw new TypeError('handlePage must be a function');
+  if (options.loadCursor !== undefined && (typeof options.loadCursor !== 'function' || options.cursors)) {
+    throw new TypeError('loadCursor must be a function, and excludes cursors');
+  }
   await new FeedConsumer(host, options).consumePartitions();
 }
 
 class FeedConsumer {
   #host;
   #options;
-  #cursors;
+  #initialCursors;
+  /** @type {Map<string, {readCursor?: string, savedCursor?: string}>} Lacks a partition whose saved cursor is unknown. */
+  #positions = new Map();
   #failureController = new AbortController();
   /** @type {Map<string, Promise<void>>} */
   #loopsByPartition = new Map();
@@ -50,10 +62,13 @@ class FeedConsumer {
    * @param {HostClient} host
    * @param {FeedConsumerOptions} options
    */
-  constructor(host, { cursors = {}, onError = warnOfError, onRestore = warnOfRestore, handlePage, signal }) {
+  constructor(
+    host,
+    { cursors = {}, onError = warnOfError, onRestore = warnOfRestore, handlePage, loadCursor, signal },
+  ) {
     this.#host = host;
-    this.#options = { onError, onRestore, handlePage, signal };
-    this.#cursors = new Map(cursors instanceof Map ? cursors : Object.entries(cursors));
+    this.#options = { onError, onRestore, handlePage, loadCursor, signal };
+    this.#initialCursors = new Map(cursors instanceof Map ? cursors : Object.entries(cursors));
     // Reading from the start because of an unusable value, such as a promise, would repeat every payout.
     if (!(cursors instanceof Map) && Object.prototype.toString.call(cursors) !== '[object Object]') {
       throw new TypeError('cursors must be a Map or an object whose keys are partitions');
@@ -81,7 +96,8 @@ class FeedConsumer {
    * @param {AbortSignal} signal
    */
   async #consumePage(partition, signal) {
-    const after = this.#cursors.get(partition);
+    const position = this.#positions.get(partition) ?? (await this.#loadPosition(partition));
+    const after = position.readCursor;
     let page;
     try {
       page = await this.#host.readFeedEvents(partition, { after, wait_ms: LONG_POLL_MS, signal });
@@ -92,8 +108,35 @@ class FeedConsumer {
       this.#restoredPartitions.add(partition);
       return sleep(RESTORED_PARTITION_INTERVAL_MS, signal);
     }
-    if (page.events.length > 0) await this.#options.handlePage(partition, page);
-    this.#cursors.set(partition, page.cursor);
+    if (page.events.length > 0) {
+      await this.#deliverPage(partition, { ...page, previousCursor: position.savedCursor }, signal);
+      position.savedCursor = page.cursor;
+    }
+    position.readCursor = page.cursor;
+  }
+
+  /** @param {string} partition */
+  async #loadPosition(partition) {
+    const savedCursor = (await this.#options.loadCursor?.(partition)) ?? this.#initialCursors.get(partition);
+    const position = { readCursor: savedCursor, savedCursor };
+    this.#positions.set(partition, position);
+    return position;
+  }
+
+  /**
+   * @param {string} partition
+   * @param {ConsumedPage} page
+   * @param {AbortSignal} signal
+   */
+  async #deliverPage(partition, page, signal) {
+    try {
+      await this.#options.handlePage(partition, page);
+    } catch (error) {
+      // The transaction may have committed, and only its database knows.
+      this.#positions.delete(partition);
+      if (!this.#options.loadCursor && !signal.aborted) this.#failureController.abort(error);
+      throw error;
+    }
   }
 
   /**

@@ -8,26 +8,41 @@ function createPage(after = '0') {
   return { body: { events: [{ position: Number(after) + 1 }], cursor: `${Number(after) + 1}` } };
 }
 
-test('resumes at the saved cursor, and repeats a page whose handler threw', async (context) => {
+/** @param {import('node:test').TestContext} context */
+async function startEndlessFeed(context) {
   const node = await startFakeNode(context, ({ path, query }) =>
     path === '/v1/feeds' ? { body: { partitions: ['0'] } } : createPage(query.after),
   );
-  const controller = new AbortController();
-  const onError = context.mock.fn();
-  /** @type {string[]} */
-  const cursors = [];
+  return new HostClient({ urls: [node.url], apiKey: 'key' });
+}
 
-  await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key' }), {
-    cursors: { 0: '5' },
-    signal: controller.signal,
-    onError,
-    handlePage(_, page) {
-      if (cursors.push(page.cursor) === 2) throw new Error('transaction failed');
-      if (page.cursor === '8') controller.abort();
-    },
+for (const isCommitted of [false, true]) {
+  test(`processes each page once after a handler error with isCommitted=${isCommitted}`, async (context) => {
+    const controller = new AbortController();
+    const onError = context.mock.fn();
+    const savedCursors = ['5'];
+    let callCount = 0;
+
+    await consumeFeed(await startEndlessFeed(context), {
+      loadCursor: async () => savedCursors.at(-1),
+      signal: controller.signal,
+      onError,
+      handlePage(_, page) {
+        if (page.cursor === '8') controller.abort();
+        assert.equal(page.previousCursor, savedCursors.at(-1));
+        if (++callCount !== 2 || isCommitted) savedCursors.push(page.cursor);
+        if (callCount === 2) throw new Error('connection reset');
+      },
+    });
+
+    assert.deepEqual([savedCursors, onError.mock.callCount()], [['5', '6', '7', '8'], 1]);
   });
+}
 
-  assert.deepEqual([cursors, onError.mock.callCount()], [['6', '7', '7', '8'], 1]);
+test('without loadCursor, a handler error ends the consumer and repeats no page', async (context) => {
+  const handlePage = context.mock.fn(() => Promise.reject(new Error('connection reset')));
+  await assert.rejects(consumeFeed(await startEndlessFeed(context), { handlePage }), /connection reset/);
+  assert.equal(handlePage.mock.callCount(), 1);
 });
 
 test('after a restore, keeps the newer cursor, reports it once and follows the new partition', async (context) => {

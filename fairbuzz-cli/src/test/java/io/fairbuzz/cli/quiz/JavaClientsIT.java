@@ -21,7 +21,6 @@ import io.fairbuzz.protocol.host.TokenRequest;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -43,8 +42,8 @@ class JavaClientsIT extends QuizFixture {
         BlockingQueue<String> feed = new LinkedBlockingQueue<>();
         try (var _ = FeedConsumer.startEvents(
                 host,
-                Map.of(),
-                (_, page) -> page.events().forEach(event -> feed.add(event.type() + " " + event.winner())))) {
+                _ -> null,
+                (_, _, page) -> page.events().forEach(event -> feed.add(event.type() + " " + event.winner())))) {
             assertThat(host.openQuestions(List.of(new OpenedQuestion(roomId, 1)), QUESTION)
                             .get())
                     .map(BulkOpenResult::status)

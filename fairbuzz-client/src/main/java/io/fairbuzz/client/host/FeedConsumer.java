@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows every feed partition, including those that a growing cluster adds. Each partition's pages arrive in commit
- * order without gaps. A handler that saves {@link FeedPage#cursor()} in the transaction that processes the page sees
- * each entry exactly once across restarts.
+ * order without gaps. A {@link TransactionHandler} sees each entry exactly once, across errors and restarts. Only {@link #close}
+ * ends a partition: after any {@link Throwable}, the consumer calls {@link Handler#handleError} and retries.
  */
 public final class FeedConsumer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FeedConsumer.class);
@@ -33,6 +33,11 @@ public final class FeedConsumer implements AutoCloseable {
 
     /** Called serially for one partition and concurrently for different ones. It may block. */
     public interface Handler {
+        /** Called before each retry. {@code action} is what failed, such as {@code consume feed partition 3}. */
+        default void handleError(String action, Throwable failure) {
+            LOGGER.warn("Failed to {}; retrying in {} ms", action, RETRY_DELAY.toMillis(), failure);
+        }
+
         /**
          * Called once if the cluster was restored from a backup that is older than {@code cursor}: it has lost entries
          * that this consumer has processed. Keep {@code cursor}, because an earlier one would repeat entries. The
@@ -59,51 +64,94 @@ public final class FeedConsumer implements AutoCloseable {
     }
 
     @FunctionalInterface
-    private interface PageProcessor {
-        /** Reads and handles the page after {@code cursor}, and returns its cursor. */
-        String processPage(String partition, @Nullable String cursor) throws Exception;
+    public interface TransactionHandler<P> extends Handler {
+        /** Processes a non-empty page in a transaction that replaces {@code previousCursor} with the page's cursor, and fails if the saved cursor is another. */
+        void commitPage(String partition, @Nullable String previousCursor, P page) throws Exception;
     }
+
+    @FunctionalInterface
+    public interface CursorLoader {
+        /** Returns the saved cursor, or null. Called before the first page, and after each failed transaction, which may have committed. */
+        @Nullable
+        String loadCursor(String partition) throws Exception;
+    }
+
+    @FunctionalInterface
+    private interface PageReader {
+        Page readPage(String partition, @Nullable String cursor) throws Exception;
+    }
+
+    @FunctionalInterface
+    private interface Delivery {
+        void deliverPage(@Nullable String previousCursor) throws Exception;
+    }
+
+    private record Page(String cursor, boolean isEmpty, Delivery delivery) {}
+
+    /** The cursors differ after an empty page. */
+    private record Position(
+            @Nullable String readCursor, @Nullable String savedCursor) {}
 
     private final ExecutorService executor =
             Executors.newCachedThreadPool(new DefaultThreadFactory("feed-consumer", true));
     private final HostClient client;
-    private final Map<String, String> cursors;
+    private final CursorLoader cursorLoader;
+    /** Lacks a partition whose saved cursor is unknown. */
+    private final Map<String, Position> positions = new ConcurrentHashMap<>();
+
     private final Set<String> restoredPartitions = ConcurrentHashMap.newKeySet();
     private final Handler handler;
-    private final PageProcessor processor;
+    private final PageReader reader;
 
-    private FeedConsumer(
-            HostClient client, Map<String, String> savedCursors, Handler handler, PageProcessor processor) {
+    private FeedConsumer(HostClient client, CursorLoader cursorLoader, Handler handler, PageReader reader) {
         this.client = client;
-        this.cursors = new ConcurrentHashMap<>(savedCursors);
+        this.cursorLoader = cursorLoader;
         this.handler = handler;
-        this.processor = processor;
+        this.reader = reader;
         Set<String> startedPartitions = new HashSet<>();
         startLoop("list feed partitions", () -> discoverPartitions(startedPartitions));
     }
 
-    /** Starts consuming rulings. A partition that is absent from {@code savedCursors} is read from its start. */
-    public static FeedConsumer start(HostClient client, Map<String, String> savedCursors, PageHandler handler) {
-        return new FeedConsumer(client, savedCursors, handler, (partition, cursor) -> {
-            FeedPage page =
-                    awaitPage(client.readFeed(partition, cursor, LONG_POLL_MS, HostLimits.DEFAULT_FEED_PAGE_SIZE));
-            if (!page.rulings().isEmpty()) {
-                handler.handlePage(partition, page);
-            }
-            return page.cursor();
-        });
+    /** Starts consuming all events: rulings, judgements and the end of rooms. */
+    public static FeedConsumer startEvents(
+            HostClient client, CursorLoader cursorLoader, TransactionHandler<FeedEventPage> handler) {
+        return new FeedConsumer(client, cursorLoader, handler, createEventReader(client, handler));
     }
 
-    /** Like {@link #start}, and with the same cursors, for all events: rulings, judgements and the end of rooms. */
+    /** Starts consuming only the rulings, with the same cursors as for all events. */
+    public static FeedConsumer start(
+            HostClient client, CursorLoader cursorLoader, TransactionHandler<FeedPage> handler) {
+        return new FeedConsumer(client, cursorLoader, handler, createRulingReader(client, handler));
+    }
+
+    /**
+     * Starts consuming all events, at least once. A partition that {@code savedCursors} lacks is read from its start.
+     *
+     * @deprecated repeats a page whose transaction committed before the handler threw; pass a {@link CursorLoader}
+     */
+    @Deprecated
     public static FeedConsumer startEvents(HostClient client, Map<String, String> savedCursors, EventHandler handler) {
-        return new FeedConsumer(client, savedCursors, handler, (partition, cursor) -> {
-            FeedEventPage page = awaitPage(
-                    client.readFeedEvents(partition, cursor, LONG_POLL_MS, HostLimits.DEFAULT_FEED_PAGE_SIZE));
-            if (!page.events().isEmpty()) {
-                handler.handleEvents(partition, page);
-            }
-            return page.cursor();
-        });
+        Map<String, String> cursors = new ConcurrentHashMap<>(savedCursors);
+        return new FeedConsumer(
+                client, cursors::get, handler, createEventReader(client, (partition, previousCursor, page) -> {
+                    handler.handleEvents(partition, page);
+                    cursors.put(partition, page.cursor());
+                }));
+    }
+
+    /**
+     * Starts consuming rulings, at least once.
+     *
+     * @deprecated see {@link #startEvents(HostClient, Map, EventHandler)}
+     */
+    @Deprecated
+    public static FeedConsumer start(HostClient client, Map<String, String> savedCursors, PageHandler handler) {
+        Map<String, String> cursors = new ConcurrentHashMap<>(savedCursors);
+        return new FeedConsumer(
+                client, cursors::get, handler, createRulingReader(client, (partition, previousCursor, page) -> {
+                    handler.handlePage(partition, page);
+                    cursors.put(partition, page.cursor());
+                }));
     }
 
     /** Interrupts the handlers and waits for them. Leaves the client open. Must not be called from a handler. */
@@ -117,6 +165,24 @@ public final class FeedConsumer implements AutoCloseable {
         }
     }
 
+    private static PageReader createEventReader(HostClient client, TransactionHandler<FeedEventPage> handler) {
+        return (partition, cursor) -> {
+            FeedEventPage page = awaitPage(
+                    client.readFeedEvents(partition, cursor, LONG_POLL_MS, HostLimits.DEFAULT_FEED_PAGE_SIZE));
+            return new Page(
+                    page.cursor(), page.events().isEmpty(), previous -> handler.commitPage(partition, previous, page));
+        };
+    }
+
+    private static PageReader createRulingReader(HostClient client, TransactionHandler<FeedPage> handler) {
+        return (partition, cursor) -> {
+            FeedPage page =
+                    awaitPage(client.readFeed(partition, cursor, LONG_POLL_MS, HostLimits.DEFAULT_FEED_PAGE_SIZE));
+            return new Page(
+                    page.cursor(), page.rulings().isEmpty(), previous -> handler.commitPage(partition, previous, page));
+        };
+    }
+
     private Duration discoverPartitions(Set<String> startedPartitions) throws Exception {
         for (String partition : client.listFeedPartitions().get()) {
             if (startedPartitions.add(partition)) {
@@ -127,9 +193,20 @@ public final class FeedConsumer implements AutoCloseable {
     }
 
     private Duration consumePage(String partition) throws Exception {
-        String cursor = cursors.get(partition);
+        Position position = positions.get(partition);
+        if (position == null) {
+            String savedCursor = cursorLoader.loadCursor(partition);
+            position = new Position(savedCursor, savedCursor);
+        }
+        String cursor = position.readCursor();
         try {
-            cursors.put(partition, processor.processPage(partition, cursor));
+            Page page = reader.readPage(partition, cursor);
+            if (!page.isEmpty()) {
+                positions.remove(partition);
+                page.delivery().deliverPage(position.savedCursor());
+            }
+            positions.put(
+                    partition, new Position(page.cursor(), page.isEmpty() ? position.savedCursor() : page.cursor()));
             return Duration.ZERO;
         } catch (CursorNotInBackupException e) {
             if (cursor != null && !restoredPartitions.contains(partition)) {
@@ -167,13 +244,21 @@ public final class FeedConsumer implements AutoCloseable {
                 try {
                     Thread.sleep(delay.toMillis());
                     delay = step.call();
-                } catch (InterruptedException e) {
-                    return;
-                } catch (Exception e) {
-                    LOGGER.warn("Failed to {}; retrying in {} ms", description, RETRY_DELAY.toMillis(), e);
+                } catch (Throwable failure) {
+                    reportFailure(description, failure);
                     delay = RETRY_DELAY;
                 }
             }
         });
+    }
+
+    private void reportFailure(String action, Throwable failure) {
+        try {
+            if (!executor.isShutdown()) {
+                handler.handleError(action, failure);
+            }
+        } catch (Throwable reportFailure) {
+            LOGGER.error("handleError failed for {}", failure.toString(), reportFailure);
+        }
     }
 }

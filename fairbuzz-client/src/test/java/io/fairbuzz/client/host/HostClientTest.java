@@ -181,8 +181,9 @@ class HostClientTest {
         assertThatThrownBy(result::get).hasMessageContaining("closed");
     }
 
-    @Test
-    void resumesAFeedAndRepeatsThePageOfAFailedHandler() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"false, 6", "true, 7"})
+    void resumesAFeedAtTheSavedCursorAfterAnyThrowable(boolean isCommitted, int expectedQuestion) throws Exception {
         client = new HostClient(startNodes(1, exchange -> {
             String query = exchange.getRequestURI().getQuery();
             if (query == null) {
@@ -197,14 +198,20 @@ class HostClientTest {
         }));
         BlockingQueue<Integer> questions = new SynchronousQueue<>();
         AtomicInteger callCount = new AtomicInteger();
-        try (FeedConsumer unused = FeedConsumer.start(client, Map.of("0", "4"), (partition, page) -> {
+        Map<String, String> cursors = new ConcurrentHashMap<>(Map.of("0", "4"));
+        try (FeedConsumer unused = FeedConsumer.start(client, cursors::get, (partition, previousCursor, page) -> {
             questions.put(page.rulings().get(0).question());
-            if (callCount.incrementAndGet() == 2) {
-                throw new IOException("injected handler failure");
+            if (callCount.incrementAndGet() == 2 && !isCommitted) {
+                throw new InterruptedException("injected before the commit");
+            }
+            assertThat(cursors.replace(partition, previousCursor, page.cursor()))
+                    .isTrue();
+            if (callCount.get() == 2) {
+                throw new AssertionError("injected after the commit");
             }
         })) {
             assertThat(List.of(questions.take(), questions.take(), questions.take(), questions.take()))
-                    .containsExactly(5, 6, 6, 7);
+                    .containsExactly(5, 6, expectedQuestion, expectedQuestion + 1);
         }
     }
 
@@ -223,10 +230,10 @@ class HostClientTest {
             }
         }));
         BlockingQueue<String> calls = new LinkedBlockingQueue<>();
-        try (FeedConsumer unused =
-                FeedConsumer.startEvents(client, Map.of("restored", "9"), new FeedConsumer.EventHandler() {
+        try (FeedConsumer unused = FeedConsumer.startEvents(
+                client, Map.of("restored", "9")::get, new FeedConsumer.TransactionHandler<FeedEventPage>() {
                     @Override
-                    public void handleEvents(String partition, FeedEventPage page) {
+                    public void commitPage(String partition, String previousCursor, FeedEventPage page) {
                         calls.add(partition + " " + page.events().get(0).type());
                     }
 
