@@ -482,6 +482,8 @@ components:
           description: "Deletes the room after this long with a primary but no seat or change. Default: storage.retention_s."}
         idempotency_key: {type: string, minLength: 1, maxLength: 128,
           description: "Requests with equal keys create one room, and must have equal bodies."}
+        expected_players: {type: integer, minimum: 1, maximum: 1000000,
+          description: "An estimate of the room's size, which helps to balance the nodes. It limits nothing."}
     CreatedRoom:
       type: object
       required: [room_id]
@@ -844,6 +846,9 @@ components:
         player_count: {type: integer}
         disk_free_bytes: {type: [integer, "null"], format: int64}
         disk_total_bytes: {type: [integer, "null"], format: int64}
+        lag_ms: {type: [integer, "null"],
+          description: "The node's mean delay from a last answer to its ruling in the latest burst, if within a minute."}
+        share_percent: {type: [integer, "null"], description: "The node's share of the players: 100, or less if it is slow."}
     ShardStatus:
       type: object
       required: [shard, state, leader, read_only, player_count, replicas]

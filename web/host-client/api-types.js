@@ -5,6 +5,7 @@
  * @property {string} [name]
  * @property {string} [idempotency_key] A repeated key returns the same room. Default: random for each call.
  * @property {number} [retention_s]
+ * @property {number} [expected_players] An estimate that helps to balance the nodes.
  * @property {number} [min_allowance_ms]
  * @property {number} [max_link_delay_ms]
  */

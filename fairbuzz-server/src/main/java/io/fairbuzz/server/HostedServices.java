@@ -1,17 +1,30 @@
 package io.fairbuzz.server;
 
+import io.fairbuzz.server.cluster.LoadReport;
 import io.fairbuzz.server.cluster.NodeServices;
+import io.fairbuzz.server.cluster.PlayerMove;
 import io.fairbuzz.server.gateway.ClientPort;
+import io.fairbuzz.server.metrics.LagMeter;
+import io.fairbuzz.server.metrics.LogSyncMeter;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.shard.ShardHost;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Presents a node's shard host and client port to its cluster agent. {@code clientPort} completes once it is open. */
-record HostedServices(ShardHost shards, CompletableFuture<ClientPort> clientPort) implements NodeServices {
+record HostedServices(
+        ShardHost shards,
+        CompletableFuture<ClientPort> clientPort,
+        BooleanSupplier isReady,
+        LagMeter lagMeter,
+        LogSyncMeter syncMeter)
+        implements NodeServices {
     @Override
     public ReplicatedLog startReplica(int shard, List<String> members) {
         shards.startReplica(shard, members);
@@ -41,6 +54,26 @@ record HostedServices(ShardHost shards, CompletableFuture<ClientPort> clientPort
     @Override
     public int getPlayerCount() {
         return clientPort.isDone() ? clientPort.join().getPlayerConnectionCount() : 0;
+    }
+
+    @Override
+    public LoadReport measureLoad() {
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        return new LoadReport(
+                isReady.getAsBoolean(),
+                clientPort.isDone() ? clientPort.join().getPlayerMover().getMovableCounts() : Map.of(),
+                lagMeter.measureLag(nowMillis),
+                syncMeter.measureSyncMillis(nowMillis));
+    }
+
+    @Override
+    public void movePlayers(PlayerMove move, String endpoint) {
+        if (clientPort.isDone()) {
+            clientPort
+                    .join()
+                    .getPlayerMover()
+                    .movePlayers(move.shard(), endpoint, move.playerCount(), move.toPrimary());
+        }
     }
 
     @Override

@@ -18,6 +18,8 @@ import io.fairbuzz.server.config.Settings;
 import io.fairbuzz.server.gateway.ClientPort;
 import io.fairbuzz.server.gateway.ClientPortOptions;
 import io.fairbuzz.server.gateway.EndpointProvider;
+import io.fairbuzz.server.metrics.LagMeter;
+import io.fairbuzz.server.metrics.LogSyncMeter;
 import io.fairbuzz.server.metrics.NodeMetrics;
 import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
@@ -178,7 +180,8 @@ public final class Node implements AutoCloseable {
                 control,
                 transport,
                 replication,
-                new HostedServices(shards, openClientPort)));
+                new HostedServices(
+                        shards, openClientPort, this::isReady, new LagMeter(meters), new LogSyncMeter(meters))));
         transport.listen(peerAddress);
         newAgent.joinCluster();
         newAgent.waitForRecovery(MAX_CLIENT_PORT_DELAY);

@@ -14,7 +14,18 @@ final class StatusText {
 
     static String formatStatus(ClusterStatus status) {
         List<List<Object>> nodeRows = new ArrayList<>();
-        nodeRows.add(List.of("NODE", "STATE", "MACHINE", "ZONE", "REPLICAS", "LEADS", "PLAYERS", "DISK FREE", "URL"));
+        nodeRows.add(List.of(
+                "NODE",
+                "STATE",
+                "MACHINE",
+                "ZONE",
+                "REPLICAS",
+                "LEADS",
+                "PLAYERS",
+                "SHARE",
+                "LAG",
+                "DISK FREE",
+                "URL"));
         status.nodes()
                 .forEach(node -> nodeRows.add(List.of(
                         node.nodeId(),
@@ -24,6 +35,8 @@ final class StatusText {
                         node.replicaCount(),
                         node.leaderCount(),
                         node.playerCount(),
+                        node.sharePercent() == null ? "-" : node.sharePercent() + "%",
+                        node.lagMs() == null ? "-" : node.lagMs() + " ms",
                         node.diskFreeBytes() == null
                                 ? "-"
                                 : String.format(Locale.ROOT, "%.1f GiB", node.diskFreeBytes() / (double) (1 << 30)),

@@ -28,6 +28,7 @@ public final class HostLimits {
     public static final int MAX_LIST_PAGE_SIZE = 1_000;
     public static final int MAX_NAME_BYTES = 128;
     public static final int MAX_REASON_BYTES = 500;
+    public static final int MAX_EXPECTED_PLAYER_COUNT = 1_000_000;
     public static final int MIN_RETENTION_S = 10;
     public static final int MAX_RETENTION_S = 3_650 * 86_400;
     public static final int MAX_BULK_ROOM_COUNT = 1_000;

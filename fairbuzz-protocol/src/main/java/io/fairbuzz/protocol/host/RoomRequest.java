@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retentionS how long the room is kept after its last activity; null selects the node's default
  * @param idempotencyKey requests with equal keys create one room
+ * @param expectedPlayers an estimate that helps to balance the nodes; it limits nothing
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record RoomRequest(
@@ -15,20 +16,25 @@ public record RoomRequest(
         int maxLinkDelayMs,
         @Nullable String name,
         @Nullable Integer retentionS,
-        @Nullable String idempotencyKey) {
+        @Nullable String idempotencyKey,
+        @Nullable Integer expectedPlayers) {
     public static RoomRequest of(RoomSettings settings) {
-        return new RoomRequest(settings.minAllowanceMs(), settings.maxLinkDelayMs(), null, null, null);
+        return new RoomRequest(settings.minAllowanceMs(), settings.maxLinkDelayMs(), null, null, null, null);
     }
 
     public RoomRequest withName(String roomName) {
-        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, roomName, retentionS, idempotencyKey);
+        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, roomName, retentionS, idempotencyKey, expectedPlayers);
     }
 
     public RoomRequest withRetentionS(int seconds) {
-        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, name, seconds, idempotencyKey);
+        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, name, seconds, idempotencyKey, expectedPlayers);
+    }
+
+    public RoomRequest withExpectedPlayers(int playerCount) {
+        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, name, retentionS, idempotencyKey, playerCount);
     }
 
     public RoomRequest withIdempotencyKey(String key) {
-        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, name, retentionS, key);
+        return new RoomRequest(minAllowanceMs, maxLinkDelayMs, name, retentionS, key, expectedPlayers);
     }
 }

@@ -80,10 +80,9 @@ public final class HostApi implements AutoCloseable {
         ShardCalls shards = new ShardCalls(
                 new SchedulingShardClient(shardClient, bulkScheduler, questionScheduler), cluster, admin);
         routes.addAll(new QuestionRoutes(shards, workers).getRoutes());
-        routes.addAll(
-                new RoomRoutes(shards, cluster, new RoomPlacer(cluster, transport), defaultRetentionSeconds, workers)
-                        .getRoutes());
-        routes.addAll(new PlayerRoutes(shards, cluster, security, workers).getRoutes());
+        RoomPlacer placer = new RoomPlacer(cluster, admin, workers);
+        routes.addAll(new RoomRoutes(shards, cluster, placer, defaultRetentionSeconds, workers).getRoutes());
+        routes.addAll(new PlayerRoutes(shards, cluster, placer, security, workers).getRoutes());
         routes.addAll(new JudgementRoutes(shards, workers).getRoutes());
         routes.addAll(new CertificateRoutes(shards, security, workers).getRoutes());
         routes.addAll(new BulkOpeningRoutes(shards, workers).getRoutes());

@@ -32,12 +32,14 @@ final class PlayerRoutes {
     private static final String BAN_PATH = ROOM_PATH + "/bans/{player_id}";
 
     private final ShardCalls shards;
+    private final RoomPlacer placer;
     private final EndpointSelector endpoints;
     private final ClientSecurity security;
     private final Executor workers;
 
-    PlayerRoutes(ShardCalls shards, ClusterView cluster, ClientSecurity security, Executor workers) {
+    PlayerRoutes(ShardCalls shards, ClusterView cluster, RoomPlacer placer, ClientSecurity security, Executor workers) {
         this.shards = shards;
+        this.placer = placer;
         this.endpoints = new EndpointSelector(cluster);
         this.security = security;
         this.workers = workers;
@@ -71,6 +73,7 @@ final class PlayerRoutes {
     }
 
     private FullHttpResponse issueTokens(String roomId, TokenRequest request, long firstOrdinal) {
+        placer.recordTokens(roomId, request.playerIds().size());
         Duration lifetime = Duration.ofSeconds(request.lifetimeS());
         List<PlayerGrant> grants = new ArrayList<>();
         for (String playerId : request.playerIds()) {

@@ -33,6 +33,7 @@ final class RequestDecoder {
     record NewRoom(
             RoomSettings settings,
             RoomMetadata metadata,
+            int expectedPlayerCount,
             @Nullable String idempotencyKey,
             String bodyHash) {}
 
@@ -40,7 +41,14 @@ final class RequestDecoder {
 
     static NewRoom decodeRoom(byte[] body, int defaultRetentionSeconds) {
         JsonFields fields = JsonFields.parseBody(
-                body, List.of("min_allowance_ms", "max_link_delay_ms", "name", "retention_s", "idempotency_key"));
+                body,
+                List.of(
+                        "min_allowance_ms",
+                        "max_link_delay_ms",
+                        "name",
+                        "retention_s",
+                        "idempotency_key",
+                        "expected_players"));
         return new NewRoom(
                 decodeRoomSettings(fields),
                 new RoomMetadata(
@@ -50,6 +58,7 @@ final class RequestDecoder {
                                 defaultRetentionSeconds,
                                 HostLimits.MIN_RETENTION_S,
                                 HostLimits.MAX_RETENTION_S)),
+                fields.getInteger("expected_players", 0, 1, HostLimits.MAX_EXPECTED_PLAYER_COUNT),
                 fields.findString("idempotency_key", HostLimits::isValidName, NAME_REQUIREMENT),
                 CanonicalJson.computeHash(fields.getJson()));
     }

@@ -1,51 +1,49 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.core.model.RoomIds;
+import io.fairbuzz.server.cluster.ClusterAdmin;
 import io.fairbuzz.server.cluster.ClusterView;
-import io.fairbuzz.server.cluster.Member;
-import io.fairbuzz.server.transport.MessageType;
-import io.fairbuzz.server.transport.NodeTransport;
-import java.nio.ByteBuffer;
-import java.time.Duration;
+import io.fairbuzz.server.cluster.RoomUpdate;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/**
- * Assigns new rooms to shards in rotation. All nodes draw from the counter of the first available member, so the shards
- * differ by at most one room whichever nodes the host calls. The counter affects only balance: it is not stored, and a
- * node that cannot reach it uses its own. Thread-safe.
- */
+/** Chooses the ID, and so the shard, of each new room: by the control leader's ledger, or else in rotation. Thread-safe. */
 final class RoomPlacer {
-    private static final Duration COUNTER_TIMEOUT = Duration.ofSeconds(1);
-
-    private final AtomicLong roomCount = new AtomicLong();
+    private final SecureRandom random = new SecureRandom();
+    private final AtomicInteger nextShardIndex = new AtomicInteger(random.nextInt());
     private final ClusterView cluster;
-    private final NodeTransport transport;
+    private final ClusterAdmin admin;
+    private final Executor workers;
 
-    /** Registers the handler of {@link MessageType#ROOM_ORDINAL}. */
-    RoomPlacer(ClusterView cluster, NodeTransport transport) {
+    RoomPlacer(ClusterView cluster, ClusterAdmin admin, Executor workers) {
         this.cluster = cluster;
-        this.transport = transport;
-        transport.registerRequestHandler(
-                MessageType.ROOM_ORDINAL,
-                (_, _) -> CompletableFuture.completedFuture(ByteBuffer.allocate(Long.BYTES)
-                        .putLong(roomCount.getAndIncrement())
-                        .array()));
+        this.admin = admin;
+        this.workers = workers;
     }
 
-    CompletableFuture<Integer> selectShard() {
+    /** {@code expectedPlayerCount} is 0 if unknown. */
+    CompletableFuture<String> createRoomId(int expectedPlayerCount) {
         List<Integer> shards = cluster.getShardIdsForNewRooms();
         if (shards.isEmpty()) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "no shard takes new rooms yet");
         }
-        List<Member> members = cluster.getAvailableMembers();
-        String counterNodeId = members.isEmpty()
-                ? transport.getLocalNodeId()
-                : members.getFirst().nodeId();
-        return transport
-                .request(counterNodeId, MessageType.ROOM_ORDINAL, new byte[0], COUNTER_TIMEOUT)
-                .thenApply(reply -> ByteBuffer.wrap(reply).getLong())
-                .exceptionally(_ -> transport.getLocalNodeId().hashCode() + roomCount.getAndIncrement())
-                .thenApply(ordinal -> shards.get(Math.floorMod(ordinal, shards.size())));
+        // SecureRandom takes a lock and reads a device, so it runs on a worker.
+        return admin.placeRoom(expectedPlayerCount)
+                .exceptionallyAsync(
+                        _ -> RoomIds.createRoomId(
+                                shards.get(Math.floorMod(nextShardIndex.getAndIncrement(), shards.size())), random),
+                        workers);
+    }
+
+    void recordTokens(String roomId, int tokenCount) {
+        admin.reportRoom(RoomUpdate.ofTokens(roomId, tokenCount));
+    }
+
+    /** Records that {@code roomId} will get no more players. */
+    void releaseRoom(String roomId) {
+        admin.reportRoom(RoomUpdate.ofRelease(roomId));
     }
 }

@@ -22,7 +22,6 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -34,7 +33,7 @@ import java.util.concurrent.Executor;
 
 /** Creates, lists, closes and deletes rooms. */
 final class RoomRoutes {
-    private final SecureRandom random = new SecureRandom();
+
     private final ShardCalls shards;
     private final ClusterView cluster;
     private final RoomPlacer placer;
@@ -64,9 +63,7 @@ final class RoomRoutes {
     private CompletableFuture<FullHttpResponse> createRoom(ApiRequest request) {
         RequestDecoder.NewRoom room = RequestDecoder.decodeRoom(request.body(), defaultRetentionSeconds);
         String key = room.idempotencyKey();
-        // SecureRandom takes a lock and reads a device, so it runs on a worker.
-        return placer.selectShard()
-                .thenApplyAsync(shard -> RoomIds.createRoomId(shard, random), workers)
+        return placer.createRoomId(room.expectedPlayerCount())
                 .thenCompose(roomId -> key == null
                         ? CompletableFuture.completedFuture(roomId)
                         : claimRoomId(key, new RoomClaim(roomId, room.bodyHash())))
@@ -86,6 +83,9 @@ final class RoomRoutes {
                         shard, new HostRequest.ClaimRoomId(HexFormat.of().formatHex(Sha256.hashText(key)), claim))
                 .thenApply(reply -> {
                     RoomClaim firstClaim = ((HostReply.Claimed) reply).claim();
+                    if (!firstClaim.roomId().equals(claim.roomId())) {
+                        placer.releaseRoom(claim.roomId());
+                    }
                     if (!firstClaim.bodyHash().equals(claim.bodyHash())) {
                         throw new ApiException(
                                 ErrorCode.BODY_DIFFERS, "idempotency_key was first used with a different body");
@@ -151,11 +151,18 @@ final class RoomRoutes {
     }
 
     private CompletableFuture<FullHttpResponse> closeRoom(ApiRequest request) {
-        return shards.changeRoom(getRoomId(request), new HostRequest.CloseRoom(getRoomId(request)));
+        return endRoom(getRoomId(request), new HostRequest.CloseRoom(getRoomId(request)));
     }
 
     private CompletableFuture<FullHttpResponse> deleteRoom(ApiRequest request) {
-        return shards.changeRoom(getRoomId(request), new HostRequest.DeleteRoom(getRoomId(request)));
+        return endRoom(getRoomId(request), new HostRequest.DeleteRoom(getRoomId(request)));
+    }
+
+    private CompletableFuture<FullHttpResponse> endRoom(String roomId, HostRequest command) {
+        return shards.changeRoom(roomId, command).thenApply(response -> {
+            placer.releaseRoom(roomId);
+            return response;
+        });
     }
 
     private CompletableFuture<FullHttpResponse> getRoom(ApiRequest request) {

@@ -9,10 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replicas the last membership that the group's leader confirmed, preferred leader first
  * @param formed whether the group has ever had a leader. Until then it takes no rooms, and so holds no data.
- * @param overloaded whether its preferred leader has so many players that the shard should take no new rooms
  */
 record Assignment(
-        int shard, List<String> replicas, @Nullable Move move, boolean formed, boolean readOnly, boolean overloaded) {
+        int shard, List<String> replicas, @Nullable Move move, boolean formed, boolean readOnly) {
     static final int CONTROL_GROUP = -1;
 
     /**
@@ -25,7 +24,7 @@ record Assignment(
     record Move(long version, List<String> target, List<String> joiners) {}
 
     static Assignment createUnformed(int shard, List<String> replicas, boolean readOnly) {
-        return new Assignment(shard, List.copyOf(replicas), null, false, readOnly, false);
+        return new Assignment(shard, List.copyOf(replicas), null, false, readOnly);
     }
 
     static String describeGroup(int shard) {
@@ -53,20 +52,15 @@ record Assignment(
                 .filter(nodeId -> !replicas.contains(nodeId))
                 .distinct()
                 .toList();
-        return new Assignment(
-                shard, replicas, new Move(version, List.copyOf(target), joiners), formed, readOnly, overloaded);
+        return new Assignment(shard, replicas, new Move(version, List.copyOf(target), joiners), formed, readOnly);
     }
 
     /** Ends any move. */
     Assignment withReplicas(List<String> newReplicas) {
-        return new Assignment(shard, List.copyOf(newReplicas), null, formed, readOnly, overloaded);
+        return new Assignment(shard, List.copyOf(newReplicas), null, formed, readOnly);
     }
 
     Assignment withFormed() {
-        return new Assignment(shard, replicas, move, true, readOnly, overloaded);
-    }
-
-    Assignment withOverloaded(boolean newOverloaded) {
-        return new Assignment(shard, replicas, move, formed, readOnly, newOverloaded);
+        return new Assignment(shard, replicas, move, true, readOnly);
     }
 }

@@ -4,7 +4,7 @@ import io.fairbuzz.protocol.cluster.ClusterStatus;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Operator requests, callable on any node and any thread. A future fails with NoSuchElementException for an unknown
+ * Requests to the control leader, callable on any node and any thread. A future fails with NoSuchElementException for an unknown
  * node (404), with IllegalStateException for a refused request (409), and with any other exception if a retry is
  * safe (503).
  */
@@ -17,4 +17,10 @@ public interface ClusterAdmin {
 
     /** Serves {@code PUT} (true) and {@code DELETE} (false) of {@code /v1/cluster/nodes/{node_id}/drain}. */
     CompletableFuture<Void> setDraining(String nodeId, boolean draining);
+
+    /** Returns the ID for a new room, on a shard with few players. {@code expectedPlayerCount} is 0 if unknown. */
+    CompletableFuture<String> placeRoom(int expectedPlayerCount);
+
+    /** Informs later calls of {@link #placeRoom}. The update may be lost. */
+    void reportRoom(RoomUpdate update);
 }

@@ -74,12 +74,13 @@ public final class ClusterAgent implements AutoCloseable {
         this.client = client;
         this.replicas = new LocalReplicas(node, cluster, identity, cache, replication, services, controlExecutor);
         this.groups = new GroupReconciler(node.nodeId(), services, client);
+        client.setMoveListener(this::movePlayers);
         cache.setClusterIdListener(identity::bindCluster);
         cache.acceptChanges(
                 Stream.ofNullable(MapFile.findSnapshot(node.dataDirectory())).toList());
         cache.addChangeListener(() -> LockSupport.unpark(reconcileThread));
         new ControlServer(transport, cache, addresses, client, replicas, controlExecutor)
-                .registerHandlers(this::createHeartbeat);
+                .registerHandlers(() -> createHeartbeat(List.of()));
     }
 
     /** Joins the cluster in the background. The transport must be listening. */
@@ -156,12 +157,13 @@ public final class ClusterAgent implements AutoCloseable {
         CompletableFuture<Void> seedCheck = checkSeeds();
         if (cache.getMap().version == 0) {
             // A founder without a map starts the first control group, so it asks for an existing map before that.
-            client.sendHeartbeat(createHeartbeat());
+            client.sendHeartbeat(createHeartbeat(List.of()));
         }
         reconcileThread.start();
         long nextLogNanos = System.nanoTime() + WAIT_LOG_INTERVAL.toNanos();
         while (!closed) {
-            currentMapVersion = client.sendHeartbeat(createHeartbeat()) ? cache.getMap().version : -1;
+            currentMapVersion =
+                    client.sendHeartbeat(createHeartbeat(client.takeRoomUpdates())) ? cache.getMap().version : -1;
             LockSupport.unpark(reconcileThread);
             if (!recovery.isDone() && seedCheck.isDone()) {
                 String unreadyReason = Readiness.findUnreadyReason(node.nodeId(), cluster, cache.getMap(), replicas);
@@ -215,7 +217,14 @@ public final class ClusterAgent implements AutoCloseable {
         }
     }
 
-    private Heartbeat createHeartbeat() {
+    private void movePlayers(PlayerMove move) {
+        Member receiver = cache.findMember(move.nodeId());
+        if (receiver != null && !isLeaving()) {
+            services.movePlayers(move, receiver.getPlayUrl());
+        }
+    }
+
+    private Heartbeat createHeartbeat(List<RoomUpdate> roomUpdates) {
         List<ReplicaReport> reports = new ArrayList<>();
         replicas.getLogs().forEach((shard, log) -> {
             ReplicaStatus status = log.getStatus();
@@ -239,7 +248,9 @@ public final class ClusterAgent implements AutoCloseable {
                 recovery.isDone() && !stopping,
                 services.getPlayerCount(),
                 DiskSpace.measureSpace(node.dataDirectory()),
-                reports);
+                reports,
+                services.measureLoad(),
+                roomUpdates);
     }
 
     private boolean isLeaving() {

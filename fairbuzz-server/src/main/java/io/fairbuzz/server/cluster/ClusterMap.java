@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,10 @@ final class ClusterMap {
         return member != null && member.live();
     }
 
+    double getWeight(String nodeId) {
+        return Objects.requireNonNull(findMember(nodeId), nodeId).getWeight();
+    }
+
     boolean isAvailable(String nodeId) {
         Member member = findMember(nodeId);
         return member != null && member.isAvailable();
@@ -136,7 +141,7 @@ final class ClusterMap {
             if (assignment.formed() && !assignment.readOnly() && !assignment.isControlGroup()) {
                 writableShardIds.add(assignment.shard());
                 String leader = assignment.replicas().getFirst();
-                if (!assignment.overloaded() && isAvailable(leader) && leaders.add(leader)) {
+                if (isAvailable(leader) && leaders.add(leader)) {
                     selectedShardIds.add(assignment.shard());
                 }
             }

@@ -11,7 +11,7 @@ public interface ClusterView {
     /** Returns all shard IDs in ascending order; empty until the cluster has formed. IDs need not be contiguous. */
     List<Integer> getShardIds();
 
-    /** Returns the shards that take new rooms. Choosing among them uniformly balances players over the nodes. */
+    /** Returns the shards that take new rooms, at most one for each leader. */
     List<Integer> getShardIdsForNewRooms();
 
     /** Returns whether {@code shard} predates a restore, and so must refuse every write. It need not exist. */

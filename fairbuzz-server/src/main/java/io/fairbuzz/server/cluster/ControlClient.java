@@ -18,8 +18,10 @@ import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,8 @@ public final class ControlClient implements ClusterAdmin {
     static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlClient.class);
+
+    private static final Duration PLACEMENT_TIMEOUT = Duration.ofSeconds(1);
 
     private final ClusterConfig config;
     private final NodeTransport transport;
@@ -42,6 +46,10 @@ public final class ControlClient implements ClusterAdmin {
     private volatile @Nullable Long confirmedAtNanos;
 
     private volatile String lastRefusal = "";
+    private volatile Consumer<PlayerMove> moveListener = _ -> {};
+
+    /** By room ID. Each heartbeat empties it, whether or not it is delivered. */
+    private final Map<String, RoomUpdate> roomUpdates = new ConcurrentHashMap<>();
     // Owned by the one thread that sends heartbeats.
     private @Nullable String lastLeader;
     private long failureCount;
@@ -55,6 +63,17 @@ public final class ControlClient implements ClusterAdmin {
     @Nullable
     String getLeader() {
         return leader;
+    }
+
+    void setMoveListener(Consumer<PlayerMove> listener) {
+        moveListener = listener;
+    }
+
+    List<RoomUpdate> takeRoomUpdates() {
+        return roomUpdates.keySet().stream()
+                .map(roomUpdates::remove)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     void suggestContact(String nodeId) {
@@ -155,6 +174,23 @@ public final class ControlClient implements ClusterAdmin {
         });
     }
 
+    @Override
+    public CompletableFuture<String> placeRoom(int expectedPlayerCount) {
+        ClusterMap map = cache.getMap();
+        return sendRequest(
+                        map.protocolVersion >= MapPlanner.LOAD_BALANCING_PROTOCOL_VERSION ? leader : null,
+                        MessageType.ROOM_PLACEMENT,
+                        new PlacementRequest(expectedPlayerCount, map.nextShardId, takeRoomUpdates()),
+                        PlacementRequest.Reply.class)
+                .orTimeout(PLACEMENT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApply(PlacementRequest.Reply::roomId);
+    }
+
+    @Override
+    public void reportRoom(RoomUpdate update) {
+        roomUpdates.merge(update.roomId(), update, RoomUpdate::addUpdate);
+    }
+
     private CompletableFuture<AdminRequest.Reply> askLeader(Action action, String nodeId) {
         return sendRequest(leader, MessageType.ADMIN, new AdminRequest(action, nodeId), AdminRequest.Reply.class);
     }
@@ -175,6 +211,9 @@ public final class ControlClient implements ClusterAdmin {
         if (reply.mapVersion() > cache.getMap().version) {
             cache.acceptChanges(
                     reply.changes().stream().map(MapCodec::decodeChange).toList());
+        }
+        if (reply.moves() != null) {
+            reply.moves().forEach(moveListener);
         }
         if (nodeId.equals(reply.controlLeader())) {
             recorder.complete(nodeId);

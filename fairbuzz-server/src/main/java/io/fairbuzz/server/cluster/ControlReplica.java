@@ -35,6 +35,7 @@ final class ControlReplica implements ReplicatedStateMachine {
     private final ClusterConfig config;
     private final MapCache cache;
     private final ScheduledExecutorService executor;
+    private final SecureRandom secureRandom = new SecureRandom();
     private final List<PendingDrain> pendingDrains = new ArrayList<>();
     /** Trails the cache while the log is replayed. */
     private volatile ClusterMap appliedMap = ClusterMap.EMPTY;
@@ -73,6 +74,14 @@ final class ControlReplica implements ReplicatedStateMachine {
                 .thenApply(reports -> StatusBuilder.buildStatus(config, map, reports, localNodeId, null));
     }
 
+    List<PlayerMove> takePlayerMoves(String nodeId) {
+        return planner == null ? List.of() : planner.players.takeMoves(nodeId);
+    }
+
+    PlacementRequest.Reply placeRoom(PlacementRequest request) {
+        return new PlacementRequest.Reply(requirePlanner().rooms.placeRoom(appliedMap, request, secureRandom));
+    }
+
     CompletableFuture<Long> confirmVersion() {
         return Objects.requireNonNull(log).confirmRead().thenApply(_ -> appliedMap.version);
     }
@@ -103,7 +112,7 @@ final class ControlReplica implements ReplicatedStateMachine {
     public void onLeaderStart(long term) {
         executor.execute(() -> {
             LOGGER.info("Leading the control group in term {}", term);
-            planner = new MapPlanner(config, new SplittableRandom(new SecureRandom().nextLong()));
+            planner = new MapPlanner(config, new SplittableRandom(secureRandom.nextLong()));
             proposedVersion = 0;
             tickedAtNanos = System.nanoTime();
             runTick(planner, term);

@@ -55,6 +55,11 @@ final class ControlServer {
                 MessageType.CLUSTER_STATUS,
                 Object.class,
                 _ -> requireControlReplica().buildStatus(transport.getLocalNodeId(), client));
+        registerHandler(
+                MessageType.ROOM_PLACEMENT,
+                PlacementRequest.class,
+                request -> CompletableFuture.completedFuture(
+                        requireControlReplica().placeRoom(request)));
         registerHandler(MessageType.ADMIN, AdminRequest.class, request -> switch (request.action()) {
             case PROBE -> CompletableFuture.completedFuture(new AdminRequest.Reply(localHeartbeat.get(), null, null));
             case CONFIRM_VERSION ->
@@ -98,7 +103,10 @@ final class ControlServer {
         long newVersion =
                 changes.isEmpty() ? heartbeat.mapVersion() : changes.getLast().version();
         return new Heartbeat.Reply(
-                leader, newVersion, changes.stream().map(this::encodeChange).toList());
+                leader,
+                newVersion,
+                changes.stream().map(this::encodeChange).toList(),
+                control == null ? List.of() : control.takePlayerMoves(sender.nodeId()));
     }
 
     /** Every node asks for the same changes, so each is encoded once. */

@@ -3,6 +3,7 @@ package io.fairbuzz.server.cluster;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.storage.DiskSpace;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param member the sender's addresses and labels; {@code live} is false while it shuts down
  * @param protocolVersion the highest that the sender supports
+ * @param roomUpdates those since the sender's last report
  */
 record Heartbeat(
         Member member,
@@ -19,7 +21,14 @@ record Heartbeat(
         boolean ready,
         int playerCount,
         DiskSpace disk,
-        List<ReplicaReport> replicas) {
+        List<ReplicaReport> replicas,
+        LoadReport load,
+        List<RoomUpdate> roomUpdates) {
+    Heartbeat {
+        // Release 0.2.0 sends neither.
+        load = Objects.requireNonNullElse(load, LoadReport.EMPTY);
+        roomUpdates = Objects.requireNonNullElse(roomUpdates, List.of());
+    }
 
     /**
      * The state of one running replica.
@@ -43,8 +52,13 @@ record Heartbeat(
      * @param controlLeader the control leader as far as the answering node knows; its own ID only if it recorded the
      *     heartbeat
      * @param changes lead to {@code mapVersion}, each in the encoding of {@link MapCodec}
+     * @param moves for the gateway of the heartbeat's sender; null from release 0.2.0
      */
-    record Reply(@Nullable String controlLeader, long mapVersion, List<byte[]> changes) {}
+    record Reply(
+            @Nullable String controlLeader,
+            long mapVersion,
+            List<byte[]> changes,
+            @Nullable List<PlayerMove> moves) {}
 
     /** Returns the interval of an idle node's heartbeats: 1 s, or what keeps the control leader at 500 a second. */
     static long computeIntervalMillis(ClusterConfig config, ClusterMap map) {

@@ -43,6 +43,10 @@ final class HeartbeatTable {
         downTimeoutMillis = (congested ? CONGESTED_DOWN_INTERVAL_COUNT : DOWN_INTERVAL_COUNT) * intervalMillis;
     }
 
+    long getIntervalMillis() {
+        return intervalMillis;
+    }
+
     long getNowMillis() {
         return nowMillis;
     }
@@ -75,10 +79,19 @@ final class HeartbeatTable {
     /** Returns a table of the heartbeats whose successors are not late yet. */
     HeartbeatTable copyCurrentHeartbeats() {
         HeartbeatTable copy = new HeartbeatTable();
-        entries.values().stream()
-                .filter(entry -> nowMillis - entry.receivedAtMillis < intervalMillis * 3 / 2)
-                .forEach(entry -> copy.recordHeartbeat(entry.heartbeat));
+        entries.values().stream().filter(this::isCurrent).forEach(entry -> copy.recordHeartbeat(entry.heartbeat));
         return copy;
+    }
+
+    /** Returns null if the node's next heartbeat is late. */
+    @Nullable
+    Heartbeat findCurrentHeartbeat(String nodeId) {
+        Entry entry = entries.get(nodeId);
+        return entry != null && isCurrent(entry) ? entry.heartbeat : null;
+    }
+
+    private boolean isCurrent(Entry entry) {
+        return nowMillis - entry.receivedAtMillis < intervalMillis * 3 / 2;
     }
 
     /** Returns null if the node is down or has not reported yet. */

@@ -3,22 +3,16 @@ package io.fairbuzz.server.cluster;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
 
-/** Evens out the preferred leaders of writable shards, and keeps new rooms off leaders with many players. */
+/** Evens out the preferred leaders of writable shards over the nodes that are fast enough to lead. */
 final class LeaderBalancer {
-    /** Fewer excess seats than this are not worth a map change. */
-    private static final int SEAT_TOLERANCE = 500;
-
-    private static final double OVERLOAD_START_RATIO = 1.5;
-    private static final double OVERLOAD_END_RATIO = 1.2;
-
     private final MapEditor map;
     /** The writable shards that each available node leads, or will lead after their moves. */
     private final Map<String, List<Assignment>> shardsByLeader = new TreeMap<>();
@@ -26,18 +20,14 @@ final class LeaderBalancer {
     LeaderBalancer(MapEditor map) {
         this.map = map;
         map.members.values().stream()
-                .filter(Member::isAvailable)
+                .filter(member -> member.isAvailable() && !member.isTooSlowToLead())
                 .forEach(member -> shardsByLeader.put(member.nodeId(), new ArrayList<>()));
-        for (Assignment assignment : map.assignments.values()) {
-            List<Assignment> shards = shardsByLeader.get(assignment.getTarget().getFirst());
-            if (shards != null && !assignment.isControlGroup() && !assignment.readOnly()) {
-                shards.add(assignment);
-            }
-        }
+        map.assignments.values().forEach(this::countShard);
     }
 
     /** Reorders replica lists, which moves no data. */
     void balanceLeaders() {
+        replaceSlowLeaders();
         int minLeaderCount =
                 shardsByLeader.values().stream().mapToInt(List::size).min().orElse(0);
         shardsByLeader.forEach((nodeId, shards) -> {
@@ -48,19 +38,19 @@ final class LeaderBalancer {
         });
     }
 
-    /** Marks the shards of each leader whose seat count is far above the mean, with hysteresis. */
-    void markOverloadedShards(ToIntFunction<Assignment> seatCounter) {
-        double meanSeatCount = shardsByLeader.values().stream()
-                .mapToInt(shards -> shards.stream().mapToInt(seatCounter).sum())
-                .average()
-                .orElse(0);
-        for (List<Assignment> shards : shardsByLeader.values()) {
-            int seatCount = shards.stream().mapToInt(seatCounter).sum();
-            shards.replaceAll(assignment -> {
-                double ratio = assignment.overloaded() ? OVERLOAD_END_RATIO : OVERLOAD_START_RATIO;
-                return assignment.withOverloaded(seatCount > ratio * meanSeatCount + SEAT_TOLERANCE);
-            });
-            shards.forEach(map::putAssignment);
+    /** Prefers the least loaded follower in each group whose preferred leader is too slow. */
+    private void replaceSlowLeaders() {
+        for (Assignment assignment : map.listAssignments()) {
+            if (assignment.move() == null
+                    && assignment.formed()
+                    && map.getMember(assignment.replicas().getFirst()).isTooSlowToLead()) {
+                assignment.replicas().stream()
+                        .filter(shardsByLeader::containsKey)
+                        .min(Comparator.comparingDouble(
+                                nodeId -> (getShards(nodeId).size() + 1)
+                                        / map.getMember(nodeId).getWeight()))
+                        .ifPresent(follower -> setPreferredLeader(assignment, follower));
+            }
         }
     }
 
@@ -78,6 +68,7 @@ final class LeaderBalancer {
                     Assignment assignment = Objects.requireNonNull(incomingShards.get(receiver));
                     setPreferredLeader(assignment, receiver);
                     receiver = assignment.replicas().getFirst();
+                    getShards(receiver).remove(assignment);
                 }
                 return true;
             }
@@ -99,11 +90,18 @@ final class LeaderBalancer {
 
     private void setPreferredLeader(Assignment assignment, String leader) {
         List<String> replicas = new ArrayList<>(assignment.replicas());
-        getShards(replicas.getFirst()).remove(assignment);
+
         Collections.swap(replicas, 0, replicas.indexOf(leader));
         Assignment reordered = assignment.withReplicas(replicas);
-        getShards(leader).add(reordered);
+        countShard(reordered);
         map.putAssignment(reordered);
+    }
+
+    private void countShard(Assignment assignment) {
+        List<Assignment> shards = shardsByLeader.get(assignment.getTarget().getFirst());
+        if (shards != null && !assignment.isControlGroup() && !assignment.readOnly()) {
+            shards.add(assignment);
+        }
     }
 
     private List<Assignment> getShards(String nodeId) {

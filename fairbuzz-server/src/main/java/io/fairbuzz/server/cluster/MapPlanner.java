@@ -20,7 +20,12 @@ final class MapPlanner {
     /** Shards are added and rebalanced only this long after the last member change, so that a batch counts as one. */
     static final long SETTLE_MILLIS = 3000;
 
+    static final int LOAD_BALANCING_PROTOCOL_VERSION = 3;
+
     final HeartbeatTable heartbeats = new HeartbeatTable();
+    final RoomLedger rooms = new RoomLedger(heartbeats);
+    final PlayerBalancer players = new PlayerBalancer(heartbeats);
+    private final SlowNodeDetector slowNodes = new SlowNodeDetector(heartbeats);
     private final ClusterConfig config;
     private final RandomGenerator random;
     /** Accepted drain requests that the map does not show yet. */
@@ -52,6 +57,7 @@ final class MapPlanner {
                     "the cluster has its maximum of " + ClusterConfig.MAX_NODE_COUNT + " nodes");
         }
         heartbeats.recordHeartbeat(heartbeat);
+        rooms.recordUpdates(heartbeat.roomUpdates());
     }
 
     /** Returns the reason for a refusal, or null if the next change will carry the request. */
@@ -85,6 +91,7 @@ final class MapPlanner {
         }
         recordProgress(map);
         raiseProtocolVersion(map);
+        balanceLoad(base, map);
         Set<String> lostNodeIds = map.members.keySet().stream()
                 .filter(nodeId -> heartbeats.getDownMillis(nodeId)
                         >= config.rebuildDelay().toMillis())
@@ -98,12 +105,20 @@ final class MapPlanner {
         }
         if (settled) {
             placer.rebalanceGroups();
-            LeaderBalancer balancer = new LeaderBalancer(map);
-            balancer.balanceLeaders();
-            balancer.markOverloadedShards(heartbeats::getSeatCount);
+            new LeaderBalancer(map).balanceLeaders();
         }
         removeUnusedMembers(map, lostNodeIds);
         return map.computeChange(base.version == 0 ? HexFormat.of().toHexDigits(random.nextLong()) : base.clusterId);
+    }
+
+    private void balanceLoad(ClusterMap base, MapEditor map) {
+        rooms.refreshLoads(base);
+        if (config.rebalancesPlayers() && map.protocolVersion >= LOAD_BALANCING_PROTOCOL_VERSION) {
+            slowNodes.updateLevels(map);
+            players.planDueMoves(base);
+        } else {
+            map.members.replaceAll((_, member) -> member.withSlowLevel(0));
+        }
     }
 
     /** A member that is down may return with its old release, so it prevents the change until it is removed. */
@@ -135,7 +150,11 @@ final class MapPlanner {
             Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
             if (heartbeat != null && heartbeats.hasReportedRecently(nodeId)) {
                 Member previous = base.findMember(nodeId);
-                map.putMember(heartbeat.member().withDraining(previous != null && previous.draining()));
+                // A node that was down may have been repaired, so its speed is measured afresh.
+                map.putMember(heartbeat
+                        .member()
+                        .withDraining(previous != null && previous.draining())
+                        .withSlowLevel(previous != null && previous.live() ? previous.slowLevel() : 0));
             }
         }
         requestedDraining.entrySet().removeIf(request -> {

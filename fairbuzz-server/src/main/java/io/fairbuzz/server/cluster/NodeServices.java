@@ -23,6 +23,11 @@ public interface NodeServices {
 
     int getPlayerCount();
 
+    LoadReport measureLoad();
+
+    /** Starts {@code move}, whose receiver has the WebSocket URL {@code endpoint}. */
+    void movePlayers(PlayerMove move, String endpoint);
+
     /** While {@code draining}, the gateway sends its players to other nodes between questions. */
     void setDraining(boolean draining);
 }

@@ -2,6 +2,7 @@ package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.replication.ReplicatedLog;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a starting node has joined and recovered. It needs no control leader once the node is in the map. */
@@ -23,6 +24,9 @@ final class Readiness {
                     + " nodes on " + config.replicationFactor() + " machines, and " + map.members.size()
                     + " nodes on " + ReplicaPlacer.countMachines(map.members) + " machines (node.machine) have joined";
         }
+        if (isAwaitingShard(nodeId, config, map)) {
+            return "the control group has not added this node's shard";
+        }
         for (Assignment assignment : map.getAssignments()) {
             // Waiting for every new shard spreads the first rooms over all of them.
             if (!assignment.formed() && assignment.replicas().stream().allMatch(map::isLive)) {
@@ -42,5 +46,16 @@ final class Readiness {
             }
         }
         return null;
+    }
+
+    /** Rooms stay on their shards, so those created before an added node has one would leave it idle. */
+    private static boolean isAwaitingShard(String nodeId, ClusterConfig config, ClusterMap map) {
+        List<Assignment> writableShards = map.getAssignments().stream()
+                .filter(assignment -> !assignment.isControlGroup() && !assignment.readOnly())
+                .toList();
+        return writableShards.size() < map.availableMembers.size()
+                && ReplicaPlacer.countMachines(map.availableMembers) >= config.replicationFactor()
+                && writableShards.stream()
+                        .noneMatch(assignment -> assignment.replicas().contains(nodeId));
     }
 }

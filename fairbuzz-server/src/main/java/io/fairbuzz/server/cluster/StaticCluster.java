@@ -46,6 +46,14 @@ public class StaticCluster implements ClusterAdmin {
         return CompletableFuture.completedFuture(null);
     }
 
+    @Override
+    public CompletableFuture<String> placeRoom(int expectedPlayerCount) {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException());
+    }
+
+    @Override
+    public void reportRoom(RoomUpdate update) {}
+
     private synchronized void editMap(Consumer<MapEditor> edit) {
         MapEditor map = new MapEditor(view.getMap());
         edit.accept(map);

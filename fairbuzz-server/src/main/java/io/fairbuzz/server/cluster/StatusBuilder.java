@@ -6,17 +6,23 @@ import io.fairbuzz.protocol.cluster.ClusterStatus.ReplicaStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.ShardStatus;
 import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.metrics.LagMeter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Combines a map and the current reports of its members into one {@link ClusterStatus}. */
 final class StatusBuilder {
+    /** A round needs at least two durable writes in sequence. */
+    private static final int SLOW_LOG_SYNC_MILLIS = 500;
+
     private final ClusterMap map;
     private final HeartbeatTable heartbeats;
     private final Set<String> unreachableNodeIds;
@@ -89,7 +95,28 @@ final class StatusBuilder {
         if (config.replicationFactor() == 1) {
             risks.add("The replication factor is 1: the loss of one disk loses rulings.");
         }
+        if (map.members.stream().map(Member::zone).distinct().count() > 1) {
+            addZoneRisks();
+        }
         map.members.forEach(this::addNodeRisks);
+    }
+
+    /** Several zone labels state that the cluster is meant to survive the loss of a zone. */
+    private void addZoneRisks() {
+        Map<String, Integer> groupCountsByZone = new TreeMap<>();
+        for (Assignment assignment : map.getAssignments()) {
+            List<String> zones = assignment.replicas().stream()
+                    .map(nodeId ->
+                            Objects.requireNonNull(map.findMember(nodeId)).zone())
+                    .toList();
+            zones.stream()
+                    .distinct()
+                    .filter(zone -> 2 * Collections.frequency(zones, zone) >= zones.size())
+                    .forEach(zone -> groupCountsByZone.merge(zone, 1, Integer::sum));
+        }
+        groupCountsByZone.forEach((zone, groupCount) -> risks.add(
+                "The loss of zone %s would leave %d of %d replica groups without a majority. Surviving it takes nodes in three zones."
+                        .formatted(zone, groupCount, map.getAssignments().size())));
     }
 
     private void addNodeRisks(Member member) {
@@ -100,6 +127,16 @@ final class StatusBuilder {
         Heartbeat heartbeat = heartbeats.findHeartbeat(member.nodeId());
         if (heartbeat == null) {
             return;
+        }
+        if (member.isTooSlowToLead() && heartbeat.load().lag() != null) {
+            risks.add(
+                    "Node " + member.nodeId()
+                            + " was far slower than the others, and has been relieved of its shards' leadership and most players. Repair and restart it, or drain it.");
+        }
+        if (heartbeat.load().logSyncMillis() >= SLOW_LOG_SYNC_MILLIS) {
+            risks.add(
+                    "The disk of node %s takes %d ms for a durable write, which delays rulings and can make requests time out."
+                            .formatted(member.nodeId(), heartbeat.load().logSyncMillis()));
         }
         if (heartbeat.disk().isLow()) {
             risks.add(String.format(
@@ -226,6 +263,7 @@ final class StatusBuilder {
         } else {
             state = heartbeat != null && heartbeat.ready() ? "up" : "starting";
         }
+        LagMeter.Sample lag = heartbeat == null ? null : heartbeat.load().lag();
         return new NodeStatus(
                 nodeId,
                 member.httpUrl(),
@@ -236,6 +274,8 @@ final class StatusBuilder {
                 leaderCounts.getOrDefault(nodeId, 0),
                 playerCount,
                 heartbeat == null ? null : heartbeat.disk().freeBytes(),
-                heartbeat == null ? null : heartbeat.disk().totalBytes());
+                heartbeat == null ? null : heartbeat.disk().totalBytes(),
+                lag == null ? null : lag.lagMillis(),
+                (int) Math.round(100 * member.getWeight()));
     }
 }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param firstShardId the lowest ID of a shard that this cluster creates; lower IDs predate a restore
  * @param rebuildDelay how long a node is down before its replicas are rebuilt elsewhere
  * @param fallbackUrls base URLs that end every endpoint list; empty selects those of the control members
+ * @param rebalancesPlayers whether connected players, and the leadership of slow nodes, are moved to even out the load
  */
 public record ClusterConfig(
         List<String> founders,
@@ -22,7 +23,8 @@ public record ClusterConfig(
         List<Integer> readOnlyShardIds,
         int firstShardId,
         Duration rebuildDelay,
-        List<String> fallbackUrls) {
+        List<String> fallbackUrls,
+        boolean rebalancesPlayers) {
     public static final int MAX_NODE_COUNT = 4096;
     /** A room ID holds at most 9 digits of its shard ID. */
     private static final int MAX_FIRST_SHARD_ID = 999_000_000;
@@ -57,7 +59,8 @@ public record ClusterConfig(
                 readOnlyShardIds,
                 firstShardId,
                 Duration.ofMillis(settings.getInt("cluster.rebuild_delay_ms", 60_000, 1000, 86_400_000)),
-                settings.getList("cluster.fallback_urls", NodeConfig::parseBaseUrl));
+                settings.getList("cluster.fallback_urls", NodeConfig::parseBaseUrl),
+                settings.getBoolean("cluster.rebalance_players", true));
     }
 
     private static int parseReplicationFactor(String text) {

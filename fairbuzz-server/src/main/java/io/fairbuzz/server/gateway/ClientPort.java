@@ -3,6 +3,7 @@ package io.fairbuzz.server.gateway;
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.shard.StreamRouter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
@@ -18,10 +19,12 @@ public final class ClientPort implements AutoCloseable {
 
     private final List<GatewayDriver> drivers;
     private final SocketServer server;
+    private final PlayerMover mover;
 
-    private ClientPort(List<GatewayDriver> drivers, SocketServer server) {
+    private ClientPort(List<GatewayDriver> drivers, SocketServer server, PlayerMover mover) {
         this.drivers = drivers;
         this.server = server;
+        this.mover = mover;
     }
 
     /** Starts one gateway for each event loop and binds the port. */
@@ -30,6 +33,7 @@ public final class ClientPort implements AutoCloseable {
             throws IOException {
         List<GatewayDriver> drivers = new CopyOnWriteArrayList<>();
         SilenceMonitor silenceMonitor = new SilenceMonitor();
+        PlayerMover mover = new PlayerMover(GatewayEventLoop::getNowMicros);
         SocketServer server = new SocketServer(options, HANDSHAKE_TIMEOUT, Epoll.isAvailable(), loop -> {
             GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, silenceMonitor);
             drivers.add(driver);
@@ -47,7 +51,14 @@ public final class ClientPort implements AutoCloseable {
                         TimeUnit.MICROSECONDS)
                 .description("Pauses of the client event loops")
                 .register(options.meterRegistry());
-        return new ClientPort(drivers, server);
+        FunctionCounter.builder("fairbuzz.gateway.rebalancing.moves", mover, value -> (double) value.getMoveCount())
+                .description("Players asked to join another node to even out the load")
+                .register(options.meterRegistry());
+        return new ClientPort(drivers, server, mover);
+    }
+
+    public PlayerMover getPlayerMover() {
+        return mover;
     }
 
     public InetSocketAddress getLocalAddress() {

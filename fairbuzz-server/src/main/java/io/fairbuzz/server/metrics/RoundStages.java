@@ -50,7 +50,11 @@ public final class RoundStages {
     }
 
     public void recordDelay(Stage stage, long micros) {
-        requireNonNull(timers.get(stage)).record(micros, TimeUnit.MICROSECONDS);
+        getTimer(stage).record(micros, TimeUnit.MICROSECONDS);
+    }
+
+    Timer getTimer(Stage stage) {
+        return requireNonNull(timers.get(stage));
     }
 
     /** Records a random sample of the calls, for a stage that each frame or batch passes. */

@@ -18,23 +18,12 @@ class PlacementTest {
     private final Random random = new Random(1);
 
     @Test
-    void balancesRoomsExactlyWhicheverNodesAreCalled() {
-        List<RoomPlacer> placers = cluster.getView().getMembers().stream()
-                .map(member -> new RoomPlacer(cluster.getView(), cluster.createTransport(member.nodeId())))
-                .toList();
-        assertThat(countValues(Stream.generate(() -> placers.get(random.nextInt(8))
-                                        .selectShard()
-                                        .join())
-                                .limit(800))
-                        .values())
-                .hasSize(8)
-                .containsOnly(100L);
-    }
+    void placesRoomsInRotationWithoutAControlLeader() {
+        RoomPlacer placer = new RoomPlacer(cluster.getView(), cluster, Runnable::run);
 
-    @Test
-    void placesRoomsWithoutTheCounterNode() {
-        RoomPlacer placer = new RoomPlacer(cluster.getView(), cluster.createTransport("n5"));
-        assertThat(Stream.generate(() -> placer.selectShard().join()).limit(8))
+        assertThat(Stream.generate(
+                                () -> RoomIds.parseShard(placer.createRoomId(0).join()))
+                        .limit(8))
                 .containsExactlyInAnyOrderElementsOf(cluster.getView().getShardIds());
     }
 

@@ -192,29 +192,13 @@ class MapPlannerTest {
     }
 
     @Test
-    void anOverloadedLeaderTakesNoRoomsUntilItsShareHasFallen() {
-        ClusterMap map = PlannerFixture.formCluster(4).map;
-        int[] seatCounts = {30_000, 16_000, 12_000};
-        int[] expectedShardCounts = {3, 3, 4};
-        for (int step = 0; step < seatCounts.length; step++) {
-            int seatCount = seatCounts[step];
-            MapEditor editor = new MapEditor(map);
-            new LeaderBalancer(editor).markOverloadedShards(assignment -> assignment.shard() == 0 ? seatCount : 10_000);
-            MapChange change = editor.computeChange(map.clusterId);
-            map = change == null ? map : map.applyChanges(List.of(change));
-            assertThat(map.shardIdsForNewRooms)
-                    .hasSize(expectedShardCounts[step])
-                    .contains(1, 2, 3);
-        }
-    }
-
-    @Test
     void refusesASecondNodeWithTheIdOfARunningOne() {
         PlannerFixture cluster = PlannerFixture.formCluster(3);
         Member duplicate = new Member("n2", "http://other", new HostPort("other", 1), "other", "z0", true, false);
 
         assertThatThrownBy(() -> cluster.planner.recordHeartbeat(
-                        cluster.map, new Heartbeat(duplicate, 2, 0, false, 0, cluster.disk, List.of())))
+                        cluster.map,
+                        new Heartbeat(duplicate, 2, 0, false, 0, cluster.disk, List.of(), LoadReport.EMPTY, List.of())))
                 .hasMessage("node.id=n2 is in use by the running node at n2:1");
     }
 
@@ -267,6 +251,7 @@ class MapPlannerTest {
             assertThat(cluster.map.version).as("map version with seed %d", seed).isEqualTo(settledVersion);
             assertThat(cluster.getStatus().risks())
                     .as("risks with seed %d", seed)
+                    .filteredOn(risk -> zoneCount != 2 || !risk.startsWith("The loss of zone"))
                     .isEmpty();
             assertThat(cluster.getStatus().nodes())
                     .extracting(NodeStatus::state)

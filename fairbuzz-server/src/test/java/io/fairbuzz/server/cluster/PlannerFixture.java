@@ -7,6 +7,7 @@ import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.HostPort;
+import io.fairbuzz.server.metrics.LagMeter;
 import io.fairbuzz.server.storage.DiskSpace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,11 +26,16 @@ final class PlannerFixture {
     final ClusterConfig config;
     final Map<String, Integer> protocolVersions = new HashMap<>();
     DiskSpace disk = new DiskSpace(50L << 30, 100L << 30);
+    final Map<String, LagMeter.Sample> lags = new HashMap<>();
+    int logSyncMillis;
+    int movedPlayerCount;
     MapPlanner planner;
     ClusterMap map = ClusterMap.EMPTY;
     int startedMoveCount;
     boolean movesComplete = true;
     private final SplittableRandom random;
+    private final Map<Integer, Integer> seatCounts = new HashMap<>();
+    private final Map<String, Map<Integer, Integer>> connections = new HashMap<>();
     private int addedNodeCount;
 
     PlannerFixture(int replicationFactor, int initialNodeCount, List<Integer> readOnlyShardIds, long seed) {
@@ -41,7 +47,8 @@ final class PlannerFixture {
                 readOnlyShardIds,
                 readOnlyShardIds.isEmpty() ? 0 : 100,
                 Duration.ofSeconds(REBUILD_DELAY_SECONDS),
-                List.of());
+                List.of(),
+                true);
         random = new SplittableRandom(seed);
         replaceControlLeader();
     }
@@ -84,7 +91,37 @@ final class PlannerFixture {
                         List.of(ClusterJson.decodeValue(ClusterJson.encodeValue(change), MapChange.class)));
                 checkInvariants();
             }
+            runningNodes.keySet().forEach(this::movePlayers);
             planner.heartbeats.advanceClock(1000);
+        }
+    }
+
+    /** Returns the node's modifiable connection counts, by shard. */
+    Map<Integer, Integer> getConnections(String nodeId) {
+        return connections.computeIfAbsent(nodeId, _ -> new TreeMap<>());
+    }
+
+    int countPlayers(String nodeId) {
+        return getConnections(nodeId).values().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+    }
+
+    int countSeats(int shard) {
+        return seatCounts.getOrDefault(shard, 0);
+    }
+
+    void addPlayers(String nodeId, int shard, int playerCount) {
+        getConnections(nodeId).merge(shard, playerCount, Integer::sum);
+        seatCounts.merge(shard, playerCount, Integer::sum);
+    }
+
+    private void movePlayers(String nodeId) {
+        for (PlayerMove move : planner.players.takeMoves(nodeId)) {
+            assertThat(move.playerCount()).isBetween(1, getConnections(nodeId).get(move.shard()));
+            addPlayers(nodeId, move.shard(), -move.playerCount());
+            addPlayers(move.nodeId(), move.shard(), move.playerCount());
+            movedPlayerCount += move.playerCount();
         }
     }
 
@@ -115,7 +152,7 @@ final class PlannerFixture {
                                 false,
                                 1,
                                 1,
-                                0,
+                                countSeats(assignment.shard()),
                                 moved ? assignment.move().version() : 0,
                                 List.of()));
             }
@@ -127,9 +164,11 @@ final class PlannerFixture {
                         protocolVersions.getOrDefault(nodeId, 2),
                         map.version,
                         true,
-                        0,
+                        countPlayers(nodeId),
                         disk,
-                        reports.getOrDefault(nodeId, List.of()))));
+                        reports.getOrDefault(nodeId, List.of()),
+                        new LoadReport(true, Map.copyOf(getConnections(nodeId)), lags.get(nodeId), logSyncMillis),
+                        List.of())));
     }
 
     private void checkInvariants() {

@@ -1,0 +1,110 @@
+package io.fairbuzz.server.cluster;
+
+import io.fairbuzz.server.metrics.LagMeter;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Sets each member's {@link Member#slowLevel} by comparing its lag with the cluster's median. The level rises after two
+ * consecutive slow bursts. It falls by one after a hold time, which doubles whenever such a fall proves wrong, so a
+ * permanently slow machine is retried ever less often. See journal/load-balance.md.
+ */
+final class SlowNodeDetector {
+    static final long MIN_HOLD_MILLIS = 120_000;
+
+    private static final long MAX_HOLD_MILLIS = 32 * MIN_HOLD_MILLIS;
+    private static final int MAX_LEVEL = 8;
+
+    /** A burst is slow above this multiple of the median lag plus {@link #TOLERANCE_MILLIS}. */
+    private static final int SLOW_RATIO = 2;
+
+    private static final int TOLERANCE_MILLIS = 20;
+
+    /** A leader transfer can disturb open questions, so it needs at least this lag. */
+    private static final int MIN_LEADER_TRANSFER_LAG_MILLIS = 100;
+
+    /** Bursts that end this soon after a change of level were measured before the players had moved. */
+    private static final long MOVE_MILLIS = 10_000;
+
+    private static final class NodeHistory {
+        long lastSequence;
+
+        /** The previous burst's lag if that was slow, otherwise 0. */
+        int slowLagMillis;
+
+        long ignoredUntilMillis;
+        long holdStartMillis;
+        long holdMillis = MIN_HOLD_MILLIS;
+
+        /** Whether the last change lowered the level, less than one hold time ago. */
+        boolean probing;
+    }
+
+    private final HeartbeatTable heartbeats;
+    private final Map<String, NodeHistory> histories = new HashMap<>();
+
+    SlowNodeDetector(HeartbeatTable heartbeats) {
+        this.heartbeats = heartbeats;
+    }
+
+    void updateLevels(MapEditor map) {
+        histories.keySet().retainAll(map.members.keySet());
+        Map<String, LagMeter.Sample> samples = new HashMap<>();
+        for (String nodeId : map.members.keySet()) {
+            Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
+            if (heartbeat != null && heartbeat.load().lag() != null) {
+                samples.put(nodeId, heartbeat.load().lag());
+            }
+        }
+        int[] lags = samples.values().stream()
+                .mapToInt(LagMeter.Sample::lagMillis)
+                .sorted()
+                .toArray();
+        map.members.replaceAll((nodeId, member) -> {
+            NodeHistory history = histories.computeIfAbsent(nodeId, _ -> new NodeHistory());
+            LagMeter.Sample sample = samples.get(nodeId);
+            int level = member.slowLevel();
+            if (sample != null && sample.sequence() != history.lastSequence) {
+                history.lastSequence = sample.sequence();
+                level = judgeBurst(history, level, sample.lagMillis(), lags[(lags.length - 1) / 2]);
+            }
+            return member.withSlowLevel(lowerLevelIfDue(history, level));
+        });
+    }
+
+    /** Returns the level after a burst with {@code lagMillis}. */
+    private int judgeBurst(NodeHistory history, int level, int lagMillis, int medianMillis) {
+        long nowMillis = heartbeats.getNowMillis();
+        int limitMillis = SLOW_RATIO * medianMillis + TOLERANCE_MILLIS;
+        if (nowMillis < history.ignoredUntilMillis || lagMillis <= limitMillis) {
+            history.slowLagMillis = 0;
+            return level;
+        }
+        history.holdStartMillis = nowMillis;
+        int confirmedLagMillis = Math.min(lagMillis, history.slowLagMillis);
+        history.slowLagMillis = lagMillis;
+        if (confirmedLagMillis <= limitMillis) {
+            return level;
+        }
+        if (history.probing) {
+            history.probing = false;
+            history.holdMillis = Math.min(2 * history.holdMillis, MAX_HOLD_MILLIS);
+        }
+        history.ignoredUntilMillis = nowMillis + MOVE_MILLIS;
+        int maxLevel = confirmedLagMillis >= MIN_LEADER_TRANSFER_LAG_MILLIS ? MAX_LEVEL : Member.MAX_LEADER_SLOW_LEVEL;
+        int stepCount = Math.min(Math.ceilDiv(confirmedLagMillis, limitMillis), Member.MAX_LEADER_SLOW_LEVEL + 1);
+        return Math.max(level, Math.min(level + stepCount, maxLevel));
+    }
+
+    private int lowerLevelIfDue(NodeHistory history, int level) {
+        if (heartbeats.getNowMillis() - history.holdStartMillis < history.holdMillis) {
+            return level;
+        }
+        history.holdStartMillis = heartbeats.getNowMillis();
+        history.probing = level > 0;
+        if (level == 0) {
+            history.holdMillis = MIN_HOLD_MILLIS;
+        }
+        return Math.max(0, level - 1);
+    }
+}
