@@ -1,27 +1,29 @@
-import { AttemptBackoff } from './attempt-backoff.js';
 import { Connection } from './connection.js';
 import { EndpointProber } from './endpoint-prober.js';
+import { watchNetworkChanges } from './network-changes.js';
 /** @import { EndpointList } from './endpoint-list.js' */
-/** @import { ClientMessage, Join, ServerMessage } from './messages.js' */
+/** @import { ClientMessage, Join, ServerMessage, Welcome } from './messages.js' */
 
-const MAX_CONNECTION_COUNT = 3;
+const MAX_CONNECTION_COUNT = 12;
 const CHECK_INTERVAL_MS = 100;
 const MIN_PROOF_INTERVAL_MS = 1000;
 /** Covers TCP, TLS, the upgrade and the join on a 900 ms link. */
-const INITIAL_JOIN_TIMEOUT_MS = 4000;
-const JOIN_TIMEOUT_MARGIN_MS = 1000;
-const MAX_JOIN_TIMEOUT_MS = 8000;
-const INITIAL_UNPROBED_DIAL_DELAY_MS = 4000;
-/** Exceeds the 120 s for which Firefox remembers a failed handshake. */
-const MAX_UNPROBED_DIAL_DELAY_MS = 128_000;
-const RACE_DELAY_MS = 1000;
+const PREFERRED_ATTEMPT_MS = 4000;
+/** Every endpoint is dialed within this time, however many there are. The server's reconnect allowance includes it. */
+const STAGGER_SPAN_MS = 1000;
+/** An attempt without a welcome is replaced after this long, which bounds the backoff of TCP's retransmissions. */
+const ATTEMPT_TIMEOUT_MS = 8000;
+const JOIN_MARGIN_MS = 1000;
+const STANDBY_INTERVAL_MS = 5000;
 const SLOW_HANDSHAKE_MS = 600;
 
 const CLOSE_CODE_LEAVE = 1000;
-const CLOSE_CODE_KEEP_SEAT = 4000;
+const CLOSE_CODE_SURPLUS = 4000;
 const CLOSE_CODE_UNAUTHORIZED = 4001;
 const CLOSE_CODE_TRY_NEXT_ENDPOINT = 4002;
 const CLOSE_CODE_REPLACED = 4003;
+/** Has the meaning of 1001, which only the browser itself can send, when the page closes. */
+const CLOSE_CODE_SESSION_ENDED = 4005;
 const REMOVAL_REASONS = ['removed', 'banned', 'room_closed'];
 
 /** @typedef {'left' | 'closed' | 'replaced' | 'unauthorized' | 'removed'} FinalState */
@@ -48,21 +50,24 @@ export class ConnectionPool {
   #endpoints;
   #standbyMode;
   #listener;
-  #backoff = new AttemptBackoff();
-  #prober = new EndpointProber((endpoint, isAvailable) => this.#handleProbeResult(endpoint, isAvailable));
-  #joinTimeoutMs = INITIAL_JOIN_TIMEOUT_MS;
-  #unprobedDialDelayMs = INITIAL_UNPROBED_DIAL_DELAY_MS;
+  #prober = new EndpointProber();
+  #abortController = new AbortController();
+  /** From the loss of the last healthy connection to the next welcome or proof. */
+  #isRecovering = false;
+  /** Until this time, the first attempt of a first join or a move is the only one, unless a connection fails. */
+  #preferredUntilMs = performance.now() + PREFERRED_ATTEMPT_MS;
+  /** A single endpoint may be a load balancer, behind which only a new attempt reaches another node. */
+  #singleEndpointTimeoutMs = ATTEMPT_TIMEOUT_MS;
   #lastHandshakeMs = 0;
-  #lastDialAtMs = 0;
-  /** @type {Map<Connection, number>} The first ping of each connection since the last dial or open question. */
-  #firstPingTimesMs = new Map();
+  #nextDialAtMs = -Infinity;
+  #nextStandbyAtMs = -Infinity;
   #lastCheckAtMs = performance.now();
   #checkTimer = setInterval(() => {
     this.#applyPolicy();
     this.#lastCheckAtMs = performance.now();
   }, CHECK_INTERVAL_MS);
   /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #backoffTimer;
+  #dialTimer;
 
   /**
    * @param {EndpointList} endpoints
@@ -73,6 +78,7 @@ export class ConnectionPool {
     this.#endpoints = endpoints;
     this.#standbyMode = standbyMode;
     this.#listener = listener;
+    watchNetworkChanges(() => this.#reconnect(), this.#abortController.signal);
     this.#applyPolicy();
   }
 
@@ -91,29 +97,32 @@ export class ConnectionPool {
     if (this.isStopped) return;
     this.isStopped = true;
     clearInterval(this.#checkTimer);
-    clearTimeout(this.#backoffTimer);
-    this.#prober.cancelProbes();
-    for (const connection of this.#connections) {
-      connection.close(state === 'left' ? CLOSE_CODE_LEAVE : CLOSE_CODE_KEEP_SEAT);
-    }
-    this.#connections = [];
+    clearTimeout(this.#dialTimer);
+    this.#abortController.abort();
+    this.#closeConnections(() => true, state === 'left' ? CLOSE_CODE_LEAVE : CLOSE_CODE_SESSION_ENDED);
     this.#setState(state);
+  }
+
+  #reconnect() {
+    const [current] = this.#listHealthyConnections();
+    if (current) this.#endpoints.moveToFront(current.endpoint);
+    this.#closeConnections(() => true);
+    this.#endpoints.clearBackoffs();
+    this.#prober = new EndpointProber();
+    this.#handleLoss();
   }
 
   /** Runs after every event and timer. */
   #applyPolicy() {
     if (this.isStopped) return;
-    if (this.#listHealthyConnections().some((connection) => connection.isWelcomed)) {
-      this.#discardConnections((connection) => connection.isMoving);
+    const healthyCount = this.#listHealthyConnections().length;
+    if (healthyCount === 0 && !this.#isRecovering) {
+      this.#isRecovering = true;
+      for (const { endpoint } of this.#connections) this.#endpoints.moveToEnd(endpoint);
     }
-    const demand = this.#getDemand();
-    if (demand === 'none') {
-      clearTimeout(this.#backoffTimer);
-      this.#prober.cancelProbes();
-      this.#raceHandshakeWhenDue();
-    } else {
-      this.#startAttemptWhenDue(demand === 'standby');
-    }
+    this.#closeExpiredConnections();
+    if (this.#isRecovering || (healthyCount === 1 && this.#usesStandby())) this.#dialDueEndpoint();
+    if (this.isStopped) return;
 
     if (this.#connections.some((connection) => connection.isWelcomed && !this.#isOverdue(connection))) {
       this.#setState('connected');
@@ -122,21 +131,22 @@ export class ConnectionPool {
     }
   }
 
-  /** Returns which kind of connection the session lacks. */
-  #getDemand() {
-    const healthy = this.#listHealthyConnections();
-    if (healthy.length === 0) return 'active';
-    return this.#usesStandby() && healthy.length === 1 && healthy[0].isWelcomed ? 'standby' : 'none';
+  /**
+   * Closes the attempts that have timed out, and the moving connections that have a replacement. Those stay during a
+   * question, because the gateway that sent the prompt has the tightest bound on the answer.
+   */
+  #closeExpiredConnections() {
+    for (const connection of this.#connections.filter((candidate) => this.#isOverdue(candidate))) {
+      this.#preferredUntilMs = -Infinity;
+      if (connection.isWelcomed) continue;
+      this.#singleEndpointTimeoutMs = 2 * this.#getAttemptTimeoutMs();
+      this.#closeConnections((other) => other === connection);
+    }
+    if (!this.#isRecovering && this.#listener.isSettled()) this.#closeConnections(({ isMoving }) => isMoving);
   }
 
-  /** A hung handshake is indistinguishable from a slow link's, so another endpoint is dialed beside it. */
-  #raceHandshakeWhenDue() {
-    if (this.#listHealthyConnections().some((connection) => connection.isOpen)) return;
-    if (this.#connections.length >= MAX_CONNECTION_COUNT || performance.now() - this.#lastDialAtMs < RACE_DELAY_MS)
-      return;
-    const endpoint = this.#listCandidates(true).find((candidate) => !this.#endpoints.hasFailed(candidate));
-    // The browser may queue this handshake behind the hung one, so it must not postpone the probes.
-    if (endpoint) this.#addConnection(endpoint, 0);
+  #getAttemptTimeoutMs() {
+    return Math.min(ATTEMPT_TIMEOUT_MS, this.#endpoints.size === 1 ? this.#singleEndpointTimeoutMs : Infinity);
   }
 
   #usesStandby() {
@@ -144,131 +154,46 @@ export class ConnectionPool {
     return this.#standbyMode === 'always';
   }
 
-  /** @param {boolean} isForStandby */
-  #startAttemptWhenDue(isForStandby) {
-    const candidates = this.#listCandidates(isForStandby);
-    if (candidates.length === 0) return;
-    if (this.#backoff.getRemainingMs(isForStandby) <= 0) {
-      this.#backoff.recordAttempt();
-      this.#startAttempt(candidates, isForStandby);
-    }
-    clearTimeout(this.#backoffTimer);
-    this.#backoffTimer = setTimeout(() => this.#applyPolicy(), Math.ceil(this.#backoff.getRemainingMs(isForStandby)));
-  }
-
-  /**
-   * @param {string[]} candidates
-   * @param {boolean} isForStandby
-   */
-  #startAttempt(candidates, isForStandby) {
-    const directEndpoint = candidates.find((endpoint) => !this.#needsProbe(endpoint));
-    if (directEndpoint) {
-      this.#dialEndpoint(directEndpoint);
-    } else if (!isForStandby && performance.now() - this.#prober.startedAtMs >= this.#unprobedDialDelayMs) {
-      // The page's Content-Security-Policy may block probes. The delay grows faster than Firefox's own (1.5 times).
-      this.#unprobedDialDelayMs = Math.min(2 * this.#unprobedDialDelayMs, MAX_UNPROBED_DIAL_DELAY_MS);
-      this.#dialEndpoint(candidates[0], { isOverdue: true });
-    } else {
-      this.#endpoints.recordUse(candidates[0]);
-      this.#prober.probeEndpoint(candidates[0]);
-    }
-  }
-
-  /** @param {boolean} requiresUnused */
-  #listCandidates(requiresUnused) {
-    return this.#endpoints.listCandidates().filter((endpoint) => !requiresUnused || !this.#isInUse(endpoint));
-  }
-
-  /** @param {string} endpoint */
-  #isInUse(endpoint) {
-    return this.#connections.some((connection) => connection.endpoint === endpoint);
-  }
-
-  /**
-   * Whether a dial would probably fail, or would cost a connection that may still work.
-   * @param {string} endpoint
-   */
-  #needsProbe(endpoint) {
-    return (
-      this.#endpoints.hasFailed(endpoint) ||
-      (this.#isInUse(endpoint) && this.#endpoints.size > 1) ||
-      this.#connections.some((connection) => !connection.isOpen) ||
-      this.#connections.length >= MAX_CONNECTION_COUNT
+  /** Keeps one attempt in flight to each endpoint. */
+  #dialDueEndpoint() {
+    const blockers = this.#connections.filter(({ isWelcomed }) => !isWelcomed || !this.#isRecovering);
+    const earliestMs = Math.max(
+      this.#isRecovering ? this.#nextDialAtMs : this.#nextStandbyAtMs,
+      blockers.length > 0 ? this.#preferredUntilMs : -Infinity,
     );
-  }
-
-  /**
-   * @param {string} endpoint
-   * @param {boolean} isAvailable
-   */
-  #handleProbeResult(endpoint, isAvailable) {
-    if (!isAvailable) this.#endpoints.recordFailure(endpoint);
-    else if (this.#listCandidates(this.#getDemand() === 'standby').includes(endpoint)) this.#dialEndpoint(endpoint);
-    this.#applyPolicy();
+    const candidates = this.#endpoints.listUrls().filter((url) => blockers.every(({ endpoint }) => endpoint !== url));
+    const delaysMs = candidates.map(
+      (url) => Math.max(earliestMs, this.#endpoints.getBackoffEndMs(url)) - performance.now(),
+    );
+    const dueEndpoint = candidates.find((_, index) => delaysMs[index] <= 0);
+    clearTimeout(this.#dialTimer);
+    if (dueEndpoint && this.#listener.isReplaced()) {
+      this.stop('replaced');
+    } else if (dueEndpoint) {
+      this.#dialEndpoint(dueEndpoint);
+      this.#dialDueEndpoint();
+    } else if (candidates.length > 0) {
+      this.#dialTimer = setTimeout(() => this.#applyPolicy(), Math.ceil(Math.min(...delaysMs)));
+    }
   }
 
   /** @param {string} endpoint */
-  #dialEndpoint(endpoint, { isOverdue = false } = {}) {
-    if (this.#listener.isReplaced()) return this.stop('replaced');
-    this.#prober.cancelProbes();
-    const previousConnections = this.#connections;
-    this.#freeConnectionSlot();
-    if (previousConnections.some((closed) => !closed.isWelcomed && !this.#connections.includes(closed))) {
-      // With a fixed timeout, no join would complete while the link or the server's queue is slower than that.
-      this.#joinTimeoutMs = Math.min(2 * this.#joinTimeoutMs, MAX_JOIN_TIMEOUT_MS);
-    }
-    this.#addConnection(endpoint, isOverdue ? 0 : this.#joinTimeoutMs);
-  }
-
-  /**
-   * @param {string} endpoint
-   * @param {number} handshakeTimeoutMs
-   */
-  #addConnection(endpoint, handshakeTimeoutMs) {
-    this.#lastDialAtMs = performance.now();
-    this.#endpoints.recordUse(endpoint);
+  #dialEndpoint(endpoint) {
+    const jitter = (1 + Math.random()) / 2;
+    this.#nextDialAtMs = performance.now() + STAGGER_SPAN_MS / Math.max(1, this.#endpoints.size - 1);
+    this.#nextStandbyAtMs = performance.now() + STANDBY_INTERVAL_MS * jitter;
+    this.#endpoints.recordDial(endpoint, jitter);
+    this.#clearPings();
     /** @type {Connection} */
-    const connection = new Connection(endpoint, handshakeTimeoutMs, {
-      onOpen: () => this.#handleOpen(connection),
-      onJoin: () => this.#handleJoin(performance.now() - connection.dialedAtMs),
+    const connection = new Connection(endpoint, this.#getAttemptTimeoutMs(), this.#prober, {
+      onOpen: () => {
+        this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
+        connection.send(this.#listener.createJoin());
+      },
       onMessage: (message) => this.#handleMessage(connection, message),
       onClose: (code, reason) => this.#handleClose(connection, code, reason),
     });
     this.#connections = [...this.#connections, connection];
-    this.#firstPingTimesMs.clear();
-  }
-
-  #freeConnectionSlot() {
-    // A browser would queue the new handshake behind a pending one to the same address (RFC 6455, section 4.1).
-    this.#discardConnections((connection) => !connection.isOpen);
-    if (this.#connections.length < MAX_CONNECTION_COUNT) return;
-    const [lastActive] = this.#connections
-      .filter((connection) => connection.isWelcomed)
-      .sort((left, right) => right.lastFrameAtMs - left.lastFrameAtMs);
-    const [longestOverdue] = this.#connections
-      .filter((connection) => connection !== lastActive)
-      .sort((left, right) => left.overdueAtMs - right.overdueAtMs);
-    this.#discardConnections((connection) => connection === longestOverdue);
-  }
-
-  /** @param {Connection} connection */
-  #handleOpen(connection) {
-    this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
-    connection.overdueAtMs = connection.dialedAtMs + this.#joinTimeoutMs;
-    connection.send(this.#listener.createJoin());
-    // Losing a race is not a failure of the endpoint.
-    for (const other of this.#connections) {
-      if (!other.isOpen) other.close(CLOSE_CODE_KEEP_SEAT);
-    }
-    this.#connections = this.#connections.filter((other) => other.isOpen);
-    this.#applyPolicy();
-  }
-
-  /** @param {number} durationMs The time from the dial to the welcome. */
-  #handleJoin(durationMs) {
-    this.#joinTimeoutMs = Math.min(INITIAL_JOIN_TIMEOUT_MS, durationMs + JOIN_TIMEOUT_MARGIN_MS);
-    this.#unprobedDialDelayMs = INITIAL_UNPROBED_DIAL_DELAY_MS;
-    this.#endpoints.recordWelcome();
   }
 
   /**
@@ -276,43 +201,40 @@ export class ConnectionPool {
    * @param {ServerMessage} message
    */
   #handleMessage(connection, message) {
-    if (message.type === 'welcome' || message.type === 'move') this.#endpoints.setAnnounced(message.endpoints);
-    if (message.type === 'move') this.#endpoints.excludeEndpoint(connection.endpoint);
+    if (message.type === 'welcome') this.#handleWelcome(connection, message);
+    if (message.type === 'move') this.#handleMove(connection, message.endpoints);
     if (connection.isWelcomed) this.#setState('connected');
     if (!this.isStopped) this.#listener.onMessage(message);
-    if (!this.#listener.isSettled()) this.#firstPingTimesMs.clear();
-    else if (message.type === 'ping' && !connection.isMoving) this.#closeSurplusConnections(connection);
+    if (!this.#listener.isSettled()) this.#clearPings();
+    else if (message.type === 'ping') this.#closeSurplusConnections(connection);
     this.#applyPolicy();
   }
 
   /**
-   * Each connection costs the server pings, so surplus ones prolong the overload that caused them. One ping does not
-   * prove `connection` alive, because it may have been in flight when its node failed.
    * @param {Connection} connection
+   * @param {Welcome} welcome
    */
-  #closeSurplusConnections(connection) {
-    const firstPingAtMs = this.#firstPingTimesMs.get(connection) ?? performance.now();
-    this.#firstPingTimesMs.set(connection, firstPingAtMs);
-    if (performance.now() - firstPingAtMs < MIN_PROOF_INTERVAL_MS) return;
-    const standby = this.#usesStandby()
-      ? this.#listHealthyConnections().find((other) => other.endpoint !== connection.endpoint)
-      : undefined;
-    this.#discardConnections((other) => other !== connection && other !== standby);
+  #handleWelcome(connection, welcome) {
+    this.#endpoints.setAnnouncedUrls(welcome.endpoints);
+    this.#isRecovering = false;
+    this.#preferredUntilMs = this.#nextDialAtMs = -Infinity;
+    this.#singleEndpointTimeoutMs = performance.now() - connection.dialedAtMs + JOIN_MARGIN_MS;
+    this.#prober = new EndpointProber();
+    // An attempt that has sent its join is kept, because the primary may evict an older connection for it.
+    this.#closeConnections((other) => !other.isOpen);
+    if (this.#connections.length > MAX_CONNECTION_COUNT) this.#closeConnections((other) => this.#isOverdue(other));
   }
 
-  /** @param {(connection: Connection) => boolean} predicate */
-  #discardConnections(predicate) {
-    for (const connection of this.#connections.filter(predicate)) {
-      connection.close(CLOSE_CODE_KEEP_SEAT);
-      this.#removeConnection(connection);
-    }
-  }
-
-  /** @param {Connection} connection */
-  #removeConnection(connection) {
-    this.#connections = this.#connections.filter((other) => other !== connection);
-    this.#endpoints.recordUse(connection.endpoint);
-    if (!connection.isWelcomed) this.#endpoints.recordFailure(connection.endpoint);
+  /**
+   * @param {Connection} connection
+   * @param {string[]} targetEndpoints
+   */
+  #handleMove(connection, targetEndpoints) {
+    this.#endpoints.prependUrls(targetEndpoints);
+    this.#endpoints.moveToEnd(connection.endpoint);
+    if (this.#isRecovering) return;
+    this.#endpoints.clearBackoffs();
+    this.#preferredUntilMs = performance.now() + PREFERRED_ATTEMPT_MS;
   }
 
   /**
@@ -322,18 +244,60 @@ export class ConnectionPool {
    */
   #handleClose(connection, code, reason) {
     if (!this.#connections.includes(connection)) return;
-    this.#removeConnection(connection);
+    // The node of a healthy connection is usually the room's primary, where a player costs least.
+    if (code !== CLOSE_CODE_TRY_NEXT_ENDPOINT && this.#listHealthyConnections().includes(connection)) {
+      this.#endpoints.moveToFront(connection.endpoint);
+    } else {
+      this.#endpoints.moveToEnd(connection.endpoint);
+    }
+    this.#connections = this.#connections.filter((other) => other !== connection);
+    if (!connection.isOpen) this.#prober.recordFailure(connection.endpoint);
     if (code === CLOSE_CODE_UNAUTHORIZED) {
       this.closeReason = reason;
       this.stop(REMOVAL_REASONS.includes(reason) ? 'removed' : 'unauthorized');
     }
     if (code === CLOSE_CODE_REPLACED) this.stop('replaced');
-    if (code === CLOSE_CODE_TRY_NEXT_ENDPOINT) this.#endpoints.excludeEndpoint(connection.endpoint);
+    this.#handleLoss();
+  }
+
+  #handleLoss() {
+    this.#preferredUntilMs = this.#nextDialAtMs = -Infinity;
     this.#applyPolicy();
   }
 
+  #clearPings() {
+    for (const connection of this.#connections) connection.firstPingAtMs = Infinity;
+  }
+
+  /**
+   * Each connection costs the server pings, so surplus ones prolong the overload that caused them. One ping does not
+   * prove `connection` alive, because it may have been in flight when its node failed. The oldest healthy connection is
+   * kept, because it has the best endpoint.
+   * @param {Connection} connection
+   */
+  #closeSurplusConnections(connection) {
+    connection.firstPingAtMs = Math.min(connection.firstPingAtMs, performance.now());
+    if (performance.now() - connection.firstPingAtMs < MIN_PROOF_INTERVAL_MS) return;
+    if (connection !== this.#listHealthyConnections()[0]) return;
+    const standby = this.#connections.find(
+      (other) =>
+        this.#usesStandby() && !other.isMoving && !this.#isOverdue(other) && other.endpoint !== connection.endpoint,
+    );
+    this.#closeConnections((other) => other !== connection && other !== standby);
+    this.#isRecovering = false;
+  }
+
+  /** @param {(connection: Connection) => boolean} predicate */
+  #closeConnections(predicate, code = CLOSE_CODE_SURPLUS) {
+    const closedConnections = this.#connections.filter(predicate);
+    this.#connections = this.#connections.filter((connection) => !closedConnections.includes(connection));
+    for (const connection of closedConnections) connection.close(code);
+  }
+
   #listHealthyConnections() {
-    return this.#connections.filter((connection) => !connection.isMoving && !this.#isOverdue(connection));
+    return this.#connections.filter(
+      (connection) => connection.isWelcomed && !connection.isMoving && !this.#isOverdue(connection),
+    );
   }
 
   /**

@@ -1,3 +1,4 @@
+/** @import { EndpointProber } from './endpoint-prober.js' */
 /** @import { ClientMessage, ServerMessage } from './messages.js' */
 
 const OVERDUE_MARGIN_MS = 1000;
@@ -8,20 +9,20 @@ const CLOSE_CODE_ABNORMAL = 1006;
 /**
  * @typedef {object} ConnectionListener
  * @property {() => void} onOpen
- * @property {() => void} onJoin Precedes `onMessage` for the first welcome.
  * @property {(message: ServerMessage) => void} onMessage
  * @property {(code: number, reason: string) => void} onClose
  */
 
 /** One WebSocket. It answers pings and tracks when the server's next frame is overdue. */
 export class Connection {
-  /** @readonly */
+  /** The start of the WebSocket handshake. */
   dialedAtMs = performance.now();
   isOpen = false;
   isWelcomed = false;
   /** Whether the server has asked the session to join another node. */
   isMoving = false;
-  lastFrameAtMs = -Infinity;
+  /** The first ping since the session's last dial or open question. */
+  firstPingAtMs = Infinity;
   #maxFrameGapMs = INITIAL_FRAME_GAP_MS;
   /** @type {WebSocket | undefined} */
   #socket;
@@ -29,15 +30,30 @@ export class Connection {
 
   /**
    * @param {string} endpoint
-   * @param {number} handshakeTimeoutMs
+   * @param {number} joinTimeoutMs
+   * @param {EndpointProber} prober
    * @param {ConnectionListener} listener Never called synchronously.
    */
-  constructor(endpoint, handshakeTimeoutMs, listener) {
+  constructor(endpoint, joinTimeoutMs, prober, listener) {
     /** The dialed URL, which may be a load balancer's, until the welcome names the serving node's own. */
     this.endpoint = endpoint;
-    this.overdueAtMs = this.dialedAtMs + handshakeTimeoutMs;
+    this.overdueAtMs = this.dialedAtMs + joinTimeoutMs;
+    const { signal } = this.#abortController;
+    const probe = prober.probeIfNeeded(endpoint, signal);
+    if (!probe) this.#openSocket(listener);
+    probe?.then((isAvailable) => {
+      if (signal.aborted) return;
+      if (!isAvailable) return listener.onClose(CLOSE_CODE_ABNORMAL, '');
+      this.dialedAtMs = performance.now();
+      this.overdueAtMs = this.dialedAtMs + joinTimeoutMs;
+      this.#openSocket(listener);
+    });
+  }
+
+  /** @param {ConnectionListener} listener */
+  #openSocket(listener) {
     try {
-      this.#socket = new WebSocket(endpoint);
+      this.#socket = new WebSocket(this.endpoint);
     } catch (error) {
       // Browsers throw for a ws: endpoint on an https: page. Other endpoints may still work.
       reportError(error);
@@ -87,12 +103,8 @@ export class Connection {
     } else if (message.type === 'welcome' && !this.isWelcomed) {
       this.isWelcomed = true;
       this.endpoint = message.endpoint ?? this.endpoint;
-      listener.onJoin();
     }
-    if (this.isWelcomed) {
-      this.lastFrameAtMs = performance.now();
-      this.overdueAtMs = this.lastFrameAtMs + this.#maxFrameGapMs + OVERDUE_MARGIN_MS;
-    }
+    if (this.isWelcomed) this.overdueAtMs = performance.now() + this.#maxFrameGapMs + OVERDUE_MARGIN_MS;
     listener.onMessage(message);
   }
 }

@@ -1,103 +1,73 @@
-const EXCLUSION_MS = 5000;
-/** Firefox delays a handshake by less than 1 s after this many failures, and a probe can cost 3 round trips. */
-const FAILURE_COUNT_THRESHOLD = 3;
+/** Multiplied by the endpoint count, so that a longer list does not raise the session's dial rate. */
+const INITIAL_BACKOFF_MS = 100;
+const MAX_BACKOFF_MS = 2000;
 
-/**
- * The sequence numbers order the events of all endpoints; 0 means never.
- * @typedef {object} EndpointHistory
- * @property {number} failureCount Since the session's last completed join.
- * @property {number} useSequence
- * @property {number} failureSequence
- * @property {number} exclusionSequence
- * @property {number} excludedUntilMs
- */
-
-/** A session's endpoints, and the recent results of connecting to each. */
+/** A session's endpoints in dial order, each with its backoff. */
 export class EndpointList {
   #configuredUrls;
   #discoversEndpoints;
   #urls;
-  /** @type {Map<string, EndpointHistory>} */
-  #histories = new Map();
-  #sequence = 0;
+  /** @type {Map<string, {durationMs: number, endMs: number}>} */
+  #backoffs = new Map();
 
   /**
    * @param {string[]} configuredUrls
    * @param {boolean} discoversEndpoints
    */
   constructor(configuredUrls, discoversEndpoints) {
-    this.#configuredUrls = this.#urls = [...new Set(configuredUrls)];
+    this.#configuredUrls = [...configuredUrls];
+    this.#urls = new Set(configuredUrls);
     this.#discoversEndpoints = discoversEndpoints;
   }
 
   get size() {
-    return this.#urls.length;
+    return this.#urls.size;
+  }
+
+  listUrls() {
+    return [...this.#urls];
   }
 
   /** @param {string[]} urls */
-  setAnnounced(urls) {
-    if (this.#discoversEndpoints && urls.length > 0) this.#urls = [...new Set([...urls, ...this.#configuredUrls])];
+  setAnnouncedUrls(urls) {
+    if (this.#discoversEndpoints && urls.length > 0) this.#urls = new Set([...urls, ...this.#configuredUrls]);
   }
 
-  /** Returns the endpoints that are not excluded, least recently used first. */
-  listCandidates() {
-    return this.#urls
-      .filter((url) => !this.#isExcluded(url))
-      .sort((left, right) => this.#getHistory(left).useSequence - this.#getHistory(right).useSequence);
+  /** @param {string[]} urls */
+  prependUrls(urls) {
+    this.#urls = new Set([...urls.filter((url) => this.#discoversEndpoints || this.#urls.has(url)), ...this.#urls]);
+  }
+
+  /** @param {string} url */
+  moveToFront(url) {
+    if (this.#urls.has(url)) this.prependUrls([url]);
+  }
+
+  /** @param {string} url */
+  moveToEnd(url) {
+    if (this.#urls.delete(url)) this.#urls.add(url);
+  }
+
+  clearBackoffs() {
+    this.#backoffs.clear();
+  }
+
+  /** @param {string} url */
+  getBackoffEndMs(url) {
+    return this.#backoffs.get(url)?.endMs ?? -Infinity;
   }
 
   /**
-   * Whether joins or probes of `url` have failed repeatedly since the session's last completed join.
+   * Starts a backoff, which doubles unless the previous one ended long ago.
    * @param {string} url
+   * @param {number} jitter In [0.5, 1].
    */
-  hasFailed(url) {
-    return this.#getHistory(url).failureCount >= FAILURE_COUNT_THRESHOLD;
-  }
-
-  /** @param {string} url */
-  recordUse(url) {
-    this.#getHistory(url).useSequence = ++this.#sequence;
-  }
-
-  /** @param {string} url */
-  recordFailure(url) {
-    const history = this.#getHistory(url);
-    history.failureCount++;
-    history.failureSequence = ++this.#sequence;
-  }
-
-  recordWelcome() {
-    for (const history of this.#histories.values()) history.failureCount = 0;
-  }
-
-  /**
-   * Excludes `url` for `EXCLUSION_MS`, or until every other endpoint has failed or been excluded.
-   * @param {string} url
-   */
-  excludeEndpoint(url) {
-    const history = this.#getHistory(url);
-    history.exclusionSequence = ++this.#sequence;
-    history.excludedUntilMs = performance.now() + EXCLUSION_MS;
-  }
-
-  /** @param {string} url */
-  #isExcluded(url) {
-    const { exclusionSequence, excludedUntilMs } = this.#getHistory(url);
-    return (
-      performance.now() < excludedUntilMs &&
-      this.#urls
-        .map((otherUrl) => this.#getHistory(otherUrl))
-        .some((other) => Math.max(other.failureSequence, other.exclusionSequence) < exclusionSequence)
-    );
-  }
-
-  /** @param {string} url */
-  #getHistory(url) {
-    let history = this.#histories.get(url);
-    if (!history) {
-      history = { failureCount: 0, useSequence: 0, failureSequence: 0, exclusionSequence: 0, excludedUntilMs: 0 };
-      this.#histories.set(url, history);
-    }
-    return history;
+  recordDial(url, jitter) {
+    const nowMs = performance.now();
+    const previous = this.#backoffs.get(url);
+    const isRetry = previous && nowMs < previous.endMs + MAX_BACKOFF_MS;
+    const durationMs = Math.min(MAX_BACKOFF_MS, isRetry ? 2 * previous.durationMs : INITIAL_BACKOFF_MS * this.size);
+    this.#backoffs.set(url, { durationMs, endMs: nowMs + durationMs * jitter });
+    this.moveToEnd(url);
   }
 }

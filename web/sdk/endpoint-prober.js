@@ -1,39 +1,29 @@
-const PROBE_TIMEOUT_MS = 4000;
-
 /**
- * Tests endpoints over HTTP. Browsers queue WebSocket handshakes to one address, and delay them after failures by up to
- * 60 s. They do neither to HTTP requests.
+ * Keeps failed WebSocket handshakes rare. After failures, Firefox delays further handshakes by up to 60 s and Chromium by
+ * up to 5 s. Neither delays HTTP requests.
  */
 export class EndpointProber {
-  /** The time of the first probe since `cancelProbes`, or `Infinity`. */
-  startedAtMs = Infinity;
-  /** @type {Set<AbortController>} */
-  #pendingProbes = new Set();
-  #onResult;
+  /** @type {Set<string>} */
+  #failedEndpoints = new Set();
+  #retryCount = 0;
 
-  /** @param {(endpoint: string, isAvailable: boolean) => void} onResult Not called for a canceled probe. */
-  constructor(onResult) {
-    this.#onResult = onResult;
+  /** @param {string} endpoint */
+  recordFailure(endpoint) {
+    this.#failedEndpoints.add(endpoint);
   }
 
-  /** @param {string} endpoint A WebSocket URL. Its own path is requested, since a proxy may forward no other. */
-  async probeEndpoint(endpoint) {
-    this.startedAtMs = Math.min(this.startedAtMs, performance.now());
-    const controller = new AbortController();
-    this.#pendingProbes.add(controller);
-    const timer = setTimeout(() => controller.abort(), PROBE_TIMEOUT_MS);
-    const url = endpoint.replace(/^ws/i, 'http');
-    const isAvailable = await fetch(url, { cache: 'no-store', signal: controller.signal }).then(
+  /**
+   * Returns whether `endpoint` takes players, or `undefined` if its handshake should start without a probe.
+   * @param {string} endpoint A WebSocket URL. Its own path is requested, since a proxy may forward no other.
+   * @param {AbortSignal} signal
+   */
+  probeIfNeeded(endpoint, signal) {
+    if (!this.#failedEndpoints.has(endpoint)) return undefined;
+    // The page's Content-Security-Policy may block probes. This interval grows faster than Firefox's delay (1.5 times).
+    if (Number.isInteger(Math.log2(++this.#retryCount))) return undefined;
+    return fetch(endpoint.replace(/^ws/i, 'http'), { cache: 'no-store', signal }).then(
       ({ status }) => status < 500 && status !== 429,
       () => false,
     );
-    clearTimeout(timer);
-    if (this.#pendingProbes.delete(controller)) this.#onResult(endpoint, isAvailable);
-  }
-
-  cancelProbes() {
-    this.startedAtMs = Infinity;
-    for (const controller of this.#pendingProbes) controller.abort();
-    this.#pendingProbes.clear();
   }
 }

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { setImmediate as flushMicrotasks } from 'node:timers/promises';
 import { joinRoom } from '../../sdk/index.js';
 import { ENDPOINTS, FakeBrowser } from './fake-browser.js';
 
@@ -18,14 +19,14 @@ test('answers pings at once and ignores unknown message types', (context) => {
 });
 
 for (const code of [1001, 1006, 4002, 4004]) {
-  test(`joins the next endpoint at once in the same session after close code ${code}`, (context) => {
+  test(`joins again at once in the same session after close code ${code}`, (context) => {
     const browser = new FakeBrowser(context);
     const { player, socket, events } = browser.joinPlayer();
     player.setToken('renewed');
-    browser.advanceTime(100);
+    browser.advanceTime(300);
     socket.closeFromServer(code);
     const nextSocket = browser.getLastSocket().acceptJoin();
-    assert.equal(nextSocket.url, ENDPOINTS[1]);
+    assert.equal(nextSocket.url, ENDPOINTS[code === 4002 ? 1 : 0]);
     assert.deepEqual(nextSocket.getSent('join'), [{ ...socket.getSent('join')[0], token: 'renewed' }]);
     assert.deepEqual(events.state, ['connected', 'reconnecting', 'connected']);
     assert.equal(events.welcome.length, 1);
@@ -50,8 +51,8 @@ for (const { code, expectedState } of [
 test('jitter shortens the backoff to half at most', (context) => {
   const browser = new FakeBrowser(context);
   context.mock.method(Math, 'random', () => 0);
-  browser.joinPlayer();
-  const expectedDelaysMs = [50, 100, 200, 400, 500, 500];
+  browser.joinPlayer({ endpoints: [ENDPOINTS[0]], discoverEndpoints: false });
+  const expectedDelaysMs = [50, 100, 200, 400, 800, 1000, 1000];
   const delaysMs = expectedDelaysMs.map(() => {
     const socket = browser.getLastSocket().acceptJoin();
     const closedAtMs = browser.monotonicMs;
@@ -89,14 +90,15 @@ test('hedges 1.5 s after an answer without a reply, and resends the same answer 
   assert.deepEqual(hedgeSocket.getSent('answer'), [answer, answer]);
 });
 
-test('holds at most 3 connections and replaces silent ones without giving up the seat', (context) => {
+test('holds at most 12 connections and replaces silent ones without giving up the seat', (context) => {
   const browser = new FakeBrowser(context);
-  browser.joinPlayer({ nextMs: 500 });
-  for (let step = 0; step < 200; step++) {
-    browser.advanceTime(100);
-    assert.ok(browser.sockets.filter((socket) => socket.clientCloseCode === undefined).length <= 3);
+  browser.joinPlayer({ nextMs: 2000 });
+  for (let step = 0; step < 30; step++) {
+    browser.advanceTime(3000);
+    browser.getLastSocket().acceptJoin({ nextMs: 2000 });
+    assert.ok(browser.sockets.filter((socket) => socket.clientCloseCode === undefined).length <= 12);
   }
-  assert.ok(browser.sockets.length > 3);
+  assert.equal(browser.sockets.length, 31);
   assert.ok(browser.sockets.every((socket) => socket.clientCloseCode !== 1000));
 });
 
@@ -218,4 +220,38 @@ test('reports an exception from the WebSocket constructor and joins the next end
   browser.advanceTime(100);
   assert.equal(browser.getLastSocket().url, ENDPOINTS[1]);
   assert.equal(reportError.mock.callCount(), 1);
+});
+
+test('an outage causes few handshakes, and a successful probe is followed by one at once', async (context) => {
+  const browser = new FakeBrowser(context);
+  context.mock.method(Math, 'random', () => 1);
+  const { player } = browser.joinPlayer({ endpoints: [ENDPOINTS[0]], discoverEndpoints: false });
+  const runOutage = async (/** @type {number} */ durationMs, /** @type {number} */ probeStatus) => {
+    for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      if (probeStatus === 502) browser.getLastSocket().closeFromServer();
+      browser.advanceTime(100);
+      browser.probes.pop()?.respond(probeStatus);
+      await flushMicrotasks();
+    }
+  };
+  await runOutage(40_000, 502);
+  // The first join, the first reconnect, and retries 1, 2, 4, 8 and 16, which suffice if probes are blocked.
+  assert.equal(browser.sockets.length, 7);
+  await runOutage(2000, 204);
+  assert.equal(browser.sockets.length, 8);
+  browser.getLastSocket().acceptJoin();
+  assert.equal(player.state, 'connected');
+});
+
+test('redials when the network type changes, but not for a new bandwidth estimate', (context) => {
+  const browser = new FakeBrowser(context);
+  browser.joinPlayer();
+  browser.network.dispatchEvent(new Event('change'));
+  assert.equal(browser.sockets.length, 1);
+  browser.network.type = 'cellular';
+  browser.network.dispatchEvent(new Event('change'));
+  assert.deepEqual(
+    browser.sockets.map(({ url }) => url),
+    [ENDPOINTS[0], ENDPOINTS[0]],
+  );
 });

@@ -98,6 +98,8 @@ export class FakeBrowser {
   /** Changing this simulates sleep or a wall-clock step. */
   wallClockOffsetMs = 1_800_000_000_000;
   document = { hidden: false };
+  window = new EventTarget();
+  network = Object.assign(new EventTarget(), { type: 'wifi' });
   storage = new FakeStorage();
   /** @type {FakeSocket[]} */
   sockets = [];
@@ -114,7 +116,9 @@ export class FakeBrowser {
     context.mock.method(performance, 'now', () => this.monotonicMs);
     context.mock.method(Date, 'now', () => this.monotonicMs + this.wallClockOffsetMs);
     const { sockets } = this;
+    Object.defineProperty(globalThis, 'navigator', { value: { connection: this.network }, configurable: true });
     Object.assign(globalThis, {
+      addEventListener: this.window.addEventListener.bind(this.window),
       document: this.document,
       localStorage: this.storage,
       fetch: (/** @type {string} */ url, /** @type {RequestInit} */ { signal }) => this.#startProbe(url, signal),

@@ -10,6 +10,8 @@ import { FakeBrowser } from './fake-browser.js';
 
 const SCENARIO_DIRECTORY = new URL('../../../scenarios/reconnect/', import.meta.url);
 const STEP_MS = 100;
+/** @type {Record<number, string>} */
+const CLOSE_KINDS = { 1000: 'leave', 4000: 'keep', 4005: 'end' };
 
 const formatEndpoint = (/** @type {string} */ name) => `ws://${name}.test/v1/play`;
 const parseEndpoints = (/** @type {string} */ names) => names.split(',').map(formatEndpoint);
@@ -19,8 +21,8 @@ class ScenarioRunner {
   /** @type {string[]} */
   outputs = [];
   #timeMs = 0;
-  /** @type {Set<unknown>} */
-  #recordedKeys = new Set();
+  /** @type {Set<string>} */
+  #recordedOutputs = new Set();
 
   /**
    * @param {TestContext} context
@@ -51,11 +53,8 @@ class ScenarioRunner {
   applyInput([name, target, ...args]) {
     if (name === 'answer') return assert.ok(this.player.answer(this.browser.createInputEvent()));
     if (name === 'leave') return this.player.leave();
-    if (name === 'probe_success' || name === 'probe_failure') {
-      const probe = this.browser.probes.find(({ url, isPending }) => isPending && getEndpointName(url) === target);
-      assert.ok(probe, `no probe of ${target} is pending at ${this.#timeMs} ms`);
-      return probe.respond(name === 'probe_success' ? 204 : 503);
-    }
+    if (name === 'disconnect') return this.player.close();
+    if (name === 'network_change') return this.browser.window.dispatchEvent(new Event('online'));
     const socket = this.browser.sockets[Number(target.slice(1)) - 1];
     assert.ok(socket, `${target} was not dialed by ${this.#timeMs} ms; outputs: ${this.outputs.join(', ')}`);
     switch (name) {
@@ -91,21 +90,18 @@ class ScenarioRunner {
   }
 
   async #recordOutputs() {
+    for (const probe of this.browser.probes.splice(0)) probe.respond(204);
     await flushMicrotasks();
     for (const [index, { url, clientCloseCode }] of this.browser.sockets.entries()) {
       this.#recordOnce(`dial c${index + 1} ${getEndpointName(url)}`);
-      if (clientCloseCode) this.#recordOnce(`close c${index + 1} ${clientCloseCode === 1000 ? 'leave' : 'keep'}`);
+      if (clientCloseCode) this.#recordOnce(`close c${index + 1} ${CLOSE_KINDS[clientCloseCode]}`);
     }
-    for (const probe of this.browser.probes) this.#recordOnce(`probe ${getEndpointName(probe.url)}`, probe);
   }
 
-  /**
-   * @param {string} output
-   * @param {unknown} key
-   */
-  #recordOnce(output, key = output) {
-    if (!this.#recordedKeys.has(key)) this.outputs.push(`${this.#timeMs} < ${output}`);
-    this.#recordedKeys.add(key);
+  /** @param {string} output */
+  #recordOnce(output) {
+    if (!this.#recordedOutputs.has(output)) this.outputs.push(`${this.#timeMs} < ${output}`);
+    this.#recordedOutputs.add(output);
   }
 }
 

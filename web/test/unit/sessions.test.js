@@ -7,7 +7,7 @@ test('close keeps the seat, and a remounted player continues the question', (con
   const first = browser.startRound();
   browser.advanceTime(400);
   first.player.close();
-  assert.deepEqual([first.socket.clientCloseCode, first.player.state], [4000, 'closed']);
+  assert.deepEqual([first.socket.clientCloseCode, first.player.state], [4005, 'closed']);
 
   const { player, events } = browser.startRound({ elapsed_us: 300_000 });
   browser.advanceTime(100);

@@ -34,6 +34,11 @@ public abstract class AbstractPlayerClient implements Scheduler, Executor, AutoC
         return (System.nanoTime() - originNanos) / 1000;
     }
 
+    @Override
+    public final long getWallClockOffsetMicros() {
+        return System.currentTimeMillis() * 1000 - getTimeMicros();
+    }
+
     /** Drops every connection. The players keep their seats. */
     @Override
     public abstract void close();

@@ -8,13 +8,11 @@ import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.fairbuzz.protocol.player.ServerMessageCodec;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import okhttp3.Dispatcher;
 import okhttp3.OkHttpClient;
-import okhttp3.Request;
 import okhttp3.Response;
 import okhttp3.WebSocket;
 import okhttp3.WebSocketListener;
@@ -30,7 +28,7 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, OkHttpPlayerClient::createThread, new ThreadPoolExecutor.DiscardPolicy());
 
-    private final Set<WebSocket> sockets = new HashSet<>();
+    private final Set<OkHttpDialer> dialers = new HashSet<>();
     private final OkHttpClient httpClient;
 
     /** Uses the TLS, DNS and proxy settings of {@code httpClient}, and leaves it open on {@link #close}. */
@@ -43,17 +41,7 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
 
     @Override
     public Connector getConnector() {
-        return new Connector() {
-            @Override
-            public Connection openConnection(String endpoint, Connection.Listener listener) {
-                return new OkHttpConnection(endpoint, listener);
-            }
-
-            @Override
-            public CompletableFuture<Boolean> probeEndpoint(String endpoint) {
-                return HandshakeProbe.probeEndpoint(this, endpoint);
-            }
-        };
+        return OkHttpConnection::new;
     }
 
     @Override
@@ -69,7 +57,7 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
     @Override
     public void close() {
         execute(() -> {
-            sockets.forEach(WebSocket::cancel);
+            dialers.forEach(OkHttpDialer::cancelCalls);
             httpClient.dispatcher().executorService().shutdown();
             executor.shutdownNow();
         });
@@ -93,38 +81,38 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
     /** OkHttp calls the {@link WebSocketListener} methods on its reader thread. */
     private final class OkHttpConnection extends WebSocketListener implements Connection {
         private final Listener listener;
-        private final WebSocket socket;
-        private boolean open;
+        private final OkHttpDialer dialer;
+        private @Nullable WebSocket openSocket;
 
         OkHttpConnection(String endpoint, Listener listener) {
             this.listener = listener;
-            this.socket =
-                    httpClient.newWebSocket(new Request.Builder().url(endpoint).build(), this);
-            sockets.add(socket);
+            this.dialer = new OkHttpDialer(httpClient, endpoint, this, OkHttpPlayerClient.this);
+            dialers.add(dialer);
+            dialer.start();
         }
 
         @Override
         public void sendMessage(ClientMessage message) {
-            if (open) {
-                socket.send(new String(ClientMessageCodec.encode(message), UTF_8));
+            if (openSocket != null) {
+                openSocket.send(new String(ClientMessageCodec.encode(message), UTF_8));
             }
         }
 
         @Override
         public void close(int closeCode) {
-            if (open && closeCode != ABNORMAL_CLOSURE) {
-                socket.close(closeCode, null);
+            if (openSocket != null && closeCode != ABNORMAL_CLOSURE) {
+                openSocket.close(closeCode, null);
             } else {
-                socket.cancel();
+                dialer.cancelCalls();
             }
-            open = false;
-            sockets.remove(socket);
+            openSocket = null;
+            dialers.remove(dialer);
         }
 
         @Override
         public void onOpen(WebSocket webSocket, Response response) {
-            dispatchEvent(() -> {
-                open = true;
+            dispatchEvent(webSocket, () -> {
+                openSocket = webSocket;
                 listener.onOpen();
             });
         }
@@ -132,7 +120,7 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
         @Override
         public void onMessage(WebSocket webSocket, String text) {
             byte[] bytes = text.getBytes(UTF_8);
-            dispatchEvent(() -> {
+            dispatchEvent(webSocket, () -> {
                 try {
                     listener.onMessage(ServerMessageCodec.decode(bytes, 0, bytes.length));
                 } catch (MalformedMessageException e) {
@@ -144,18 +132,18 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
 
         @Override
         public void onClosing(WebSocket webSocket, int closeCode, String reason) {
-            dispatchEvent(() -> reportClose(closeCode, reason));
+            dispatchEvent(webSocket, () -> reportClose(closeCode, reason));
         }
 
         @Override
         public void onFailure(WebSocket webSocket, Throwable failure, @Nullable Response response) {
             LOGGER.debug("A player connection failed: {}", failure.toString());
-            dispatchEvent(() -> reportClose(ABNORMAL_CLOSURE, ""));
+            dispatchEvent(webSocket, () -> reportClose(ABNORMAL_CLOSURE, ""));
         }
 
-        private void dispatchEvent(Runnable event) {
+        private void dispatchEvent(WebSocket webSocket, Runnable event) {
             execute(() -> {
-                if (sockets.contains(socket)) {
+                if (dialers.contains(dialer) && dialer.trySelectCall(webSocket)) {
                     event.run();
                 }
             });

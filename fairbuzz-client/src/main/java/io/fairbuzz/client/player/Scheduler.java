@@ -4,6 +4,11 @@ package io.fairbuzz.client.player;
 public interface Scheduler {
     long getTimeMicros();
 
+    /** Returns wall-clock time minus {@link #getTimeMicros()}. It grows while a device's sleep stops the latter. */
+    default long getWallClockOffsetMicros() {
+        return 0;
+    }
+
     /** Runs {@code task} once {@link #getTimeMicros()} has reached {@code dueMicros}, and never within this call. */
     void scheduleAt(long dueMicros, Runnable task);
 

@@ -26,7 +26,6 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -105,11 +104,6 @@ public final class WebSocketConnector implements Connector {
             }
         });
         return connection;
-    }
-
-    @Override
-    public CompletableFuture<Boolean> probeEndpoint(String endpoint) {
-        return HandshakeProbe.probeEndpoint(this, endpoint);
     }
 
     /** An I/O error is routine. Another failure, such as the open-file limit, is a warning unless it repeats the last. */

@@ -5,22 +5,24 @@ import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** A simulated clock and transport. It records a session's outputs in the notation of the scenario files. */
 final class FakeEnvironment implements Scheduler, Connector {
-    record Probe(String endpoint, CompletableFuture<Boolean> result) {}
-
     final List<FakeConnection> connections = new ArrayList<>();
-    final List<Probe> probes = new ArrayList<>();
     final List<String> outputs = new ArrayList<>();
     long localLagMicros;
+    long wallClockOffsetMicros = 1_800_000_000_000_000L;
     private final TimerQueue timers = new TimerQueue();
     private long nowMicros;
 
     @Override
     public long getTimeMicros() {
         return nowMicros;
+    }
+
+    @Override
+    public long getWallClockOffsetMicros() {
+        return wallClockOffsetMicros;
     }
 
     @Override
@@ -38,14 +40,6 @@ final class FakeEnvironment implements Scheduler, Connector {
         connections.add(new FakeConnection(listener));
         recordOutput("dial c" + connections.size() + " " + endpoint);
         return getLastConnection();
-    }
-
-    @Override
-    public CompletableFuture<Boolean> probeEndpoint(String endpoint) {
-        Probe probe = new Probe(endpoint, new CompletableFuture<>());
-        probes.add(probe);
-        recordOutput("probe " + endpoint);
-        return probe.result();
     }
 
     FakeConnection getLastConnection() {
@@ -112,8 +106,12 @@ final class FakeEnvironment implements Scheduler, Connector {
 
         @Override
         public void close(int closeCode) {
-            recordOutput("close c" + (connections.indexOf(this) + 1)
-                    + (closeCode == CloseCodes.NORMAL ? " leave" : " keep"));
+            String kind = switch (closeCode) {
+                case CloseCodes.NORMAL -> "leave";
+                case CloseCodes.GOING_AWAY -> "end";
+                default -> "keep";
+            };
+            recordOutput("close c" + (connections.indexOf(this) + 1) + " " + kind);
         }
     }
 }

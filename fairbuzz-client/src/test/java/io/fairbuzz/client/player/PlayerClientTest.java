@@ -9,6 +9,10 @@ import io.fairbuzz.protocol.player.ServerMessageCodec;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,7 +24,10 @@ import okhttp3.mockwebserver.MockWebServer;
 import okhttp3.tls.HandshakeCertificates;
 import okhttp3.tls.HeldCertificate;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -50,7 +57,6 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
         server.enqueue(new MockResponse().setResponseCode(502));
         server.enqueue(new MockResponse().setResponseCode(502));
         enqueueClose(CloseCodes.TRY_NEXT_ENDPOINT);
-        enqueueClose(CloseCodes.INVALID_TOKEN); // For the probe after the third failure, which sends no join.
         server.enqueue(new MockResponse().withWebSocketUpgrade(new WebSocketListener() {
             @Override
             public void onMessage(WebSocket socket, String text) {
@@ -90,6 +96,27 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
         enqueueClose(CloseCodes.INVALID_TOKEN);
         client.execute(() -> client.getConnector().openConnection(endpoint, this));
         assertThat(events.take()).isEqualTo("close 1006");
+    }
+
+    @Test
+    @EnabledOnOs(value = OS.LINUX, disabledReason = "needs a full accept queue that drops a SYN")
+    void okHttpConnectsToTheSecondAddressWhileTheFirstDropsPackets() throws Exception {
+        InetAddress reachable = InetAddress.getLoopbackAddress();
+        InetAddress unreachable = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
+        server.start(reachable, 0);
+        enqueueClose(CloseCodes.INVALID_TOKEN);
+        client = new OkHttpPlayerClient(new OkHttpClient.Builder()
+                .proxy(Proxy.NO_PROXY)
+                .connectTimeout(Duration.ZERO)
+                .dns(host -> List.of(unreachable, reachable))
+                .build());
+        try (ServerSocket unusedListener = new ServerSocket(server.getPort(), 1, unreachable);
+                Socket unusedFirst = new Socket(unreachable, server.getPort());
+                Socket unusedSecond = new Socket(unreachable, server.getPort())) {
+            client.joinRoom("token", List.of("ws://node.test:" + server.getPort() + "/v1/play"), this);
+            assertThat(events.take()).isEqualTo("session end 4001 banned");
+        }
+        assertThat(server.getRequestCount()).isEqualTo(1);
     }
 
     @Override

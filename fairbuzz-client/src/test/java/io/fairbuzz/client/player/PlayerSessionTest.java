@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlayerSessionTest implements PlayerListener {
@@ -48,6 +49,30 @@ class PlayerSessionTest implements PlayerListener {
         assertThat(session.submitAnswer(1, null)).isTrue();
         assertThat(session.submitAnswer(1, "other")).isFalse();
         assertThat(first.listSubmissions()).containsExactly(ANSWER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 2300", "30000, 30300", "250, 300", "3600000, 300", "-2000, 300"})
+    void addsDeviceSleepButNoClockStep(long wallClockGainMillis, long expectedReactionMillis) {
+        first.receivePrompt(1, "first", 0);
+        environment.advanceMillis(300);
+        environment.wallClockOffsetMicros += wallClockGainMillis * 1000;
+        session.submitAnswer(1, null);
+        assertThat(first.listSubmissions())
+                .containsExactly(new Answer(1, "first", expectedReactionMillis * 1000, null));
+    }
+
+    @Test
+    void boundsTheCountOfSilentConnections() {
+        for (int step = 0; step < 30; step++) {
+            environment.advanceMillis(3000);
+            environment.getLastConnection().completeJoin();
+            long closedCount = environment.outputs.stream()
+                    .filter(output -> output.contains("close"))
+                    .count();
+            assertThat(environment.connections.size() - closedCount).isBetween(1L, 12L);
+        }
+        assertThat(environment.connections).hasSize(31);
     }
 
     @Test
@@ -112,6 +137,8 @@ class PlayerSessionTest implements PlayerListener {
         assertThat(first.listSubmissions()).containsExactly(ANSWER);
         assertThat(environment.getLastConnection().completeJoin().listSubmissions())
                 .containsExactly(ANSWER);
+        first.listener.onMessage(new ServerMessage.Receipt(1, 250_000));
+        first.receiveRuling(1);
         assertThat(environment.outputs).endsWith("100 < dial c2 c", "350 < close c1 keep");
     }
 
@@ -137,7 +164,7 @@ class PlayerSessionTest implements PlayerListener {
         session.reconnect();
         session.leaveRoom();
         session.reconnect();
-        assertThat(environment.outputs).endsWith("0 < close c1 keep", "0 < dial c2 b", "0 < close c2 leave");
+        assertThat(environment.outputs).endsWith("0 < close c1 keep", "0 < dial c2 a", "0 < close c2 leave");
     }
 
     @Override

@@ -74,14 +74,8 @@ class ReconnectScenarioTest {
         switch (name) {
             case "answer" -> assertThat(session.submitAnswer(1, null)).isTrue();
             case "leave" -> session.leaveRoom();
-            case "probe_success", "probe_failure" ->
-                environment.probes.stream()
-                        .filter(probe ->
-                                !probe.result().isDone() && probe.endpoint().equals(arguments.get(0)))
-                        .findFirst()
-                        .orElseThrow()
-                        .result()
-                        .complete(name.equals("probe_success"));
+            case "disconnect" -> session.disconnect();
+            case "network_change" -> session.reconnect();
             default -> {
                 int index = Integer.parseInt(arguments.get(0).substring(1)) - 1;
                 applyConnectionInput(environment.connections.get(index), name, arguments.subList(1, arguments.size()));

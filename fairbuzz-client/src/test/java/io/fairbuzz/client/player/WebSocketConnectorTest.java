@@ -1,8 +1,8 @@
 package io.fairbuzz.client.player;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fairbuzz.protocol.player.ClientMessage;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollEventLoopGroup;
@@ -11,7 +11,7 @@ import io.netty.util.NetUtil;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -20,18 +20,20 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(value = OS.LINUX, disabledReason = "needs a full accept queue that drops a SYN")
 class WebSocketConnectorTest {
     @Test
-    void canceledProbeClosesItsConnectingSocket() throws Exception {
+    void endedSessionClosesItsConnectingSocket() throws Exception {
         EventLoopGroup group = Epoll.isAvailable() ? new EpollEventLoopGroup(1) : new NioEventLoopGroup(1);
         try (ServerSocket server = new ServerSocket(0, 1, NetUtil.LOCALHOST4);
                 Socket unusedFirst = new Socket(NetUtil.LOCALHOST4, server.getLocalPort());
                 Socket unusedSecond = new Socket(NetUtil.LOCALHOST4, server.getLocalPort())) {
             WebSocketConnector connector = new WebSocketConnector(group.next());
-            CompletableFuture<Boolean> probe = group.submit(
-                            () -> connector.probeEndpoint("ws://127.0.0.1:" + server.getLocalPort() + "/v1/play"))
-                    .get();
-            assertThat(group.schedule(() -> probe.cancel(false), 200, TimeUnit.MILLISECONDS)
-                            .get())
-                    .isTrue();
+            PlayerSession session = new PlayerSession(
+                    new ClientMessage.Join("token", "session"),
+                    List.of("ws://127.0.0.1:" + server.getLocalPort() + "/v1/play"),
+                    connector,
+                    new FakeEnvironment(),
+                    new PlayerListener() {});
+            group.submit(session::start).get();
+            group.schedule(session::disconnect, 200, TimeUnit.MILLISECONDS).get();
 
             server.accept().close();
             server.accept().close();

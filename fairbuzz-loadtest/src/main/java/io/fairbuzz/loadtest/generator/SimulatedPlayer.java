@@ -2,7 +2,6 @@ package io.fairbuzz.loadtest.generator;
 
 import io.fairbuzz.client.player.Connection;
 import io.fairbuzz.client.player.Connector;
-import io.fairbuzz.client.player.HandshakeProbe;
 import io.fairbuzz.client.player.PlayerListener;
 import io.fairbuzz.client.player.PlayerSession;
 import io.fairbuzz.client.player.Scheduler;
@@ -26,7 +25,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -265,11 +263,6 @@ final class SimulatedPlayer implements PlayerListener, Connector {
         return (record.initial && record.welcomeReadAt == 0)
                 ? Math.min(delayMicros, MAX_INITIAL_JOIN_DELAY_MICROS)
                 : delayMicros;
-    }
-
-    @Override
-    public CompletableFuture<Boolean> probeEndpoint(String url) {
-        return HandshakeProbe.probeEndpoint(this, url);
     }
 
     @Override

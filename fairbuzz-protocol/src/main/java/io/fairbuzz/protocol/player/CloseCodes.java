@@ -10,6 +10,9 @@ public final class CloseCodes {
 
     public static final int FRAME_TOO_LARGE = 1009;
 
+    /** From a client: ends one connection of a session that continues. */
+    public static final int SURPLUS = 4000;
+
     /**
      * The token gives no access. The client must not reconnect with it. The close reason is {@code banned}, {@code removed}, {@code room_closed} or
      * {@code token_expired}, or other text for an invalid token.

@@ -11,7 +11,9 @@ public final class PlayerProtocol {
     public static final int MAX_FRAMES_PER_SECOND = 20;
     public static final int MAX_CHOICE_BYTES = 128;
     public static final long MAX_REACTION_MICROS = (1L << 53) - 1;
-    public static final int MAX_CONNECTIONS_PER_SESSION = 3;
+
+    /** Covers one attempt to each of 10 endpoints, as with 5 replicas, and 2 silent connections. */
+    public static final int MAX_CONNECTIONS_PER_SESSION = 12;
 
     /** The server sends some frame within this interval of reading an answer. */
     public static final int ANSWER_FRAME_INTERVAL_MILLIS = 500;
@@ -19,7 +21,8 @@ public final class PlayerProtocol {
     /** A client also joins its next endpoint when a promised frame is overdue by this interval. */
     public static final int OVERDUE_MILLIS = 1000;
 
-    public static final int MAX_BACKOFF_MILLIS = 1000;
+    /** The longest interval between two dials of an endpoint that refuses connections. */
+    public static final int MAX_BACKOFF_MILLIS = 2000;
 
     private PlayerProtocol() {}
 }
