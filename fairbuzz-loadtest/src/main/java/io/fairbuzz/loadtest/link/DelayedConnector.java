@@ -2,9 +2,7 @@ package io.fairbuzz.loadtest.link;
 
 import io.fairbuzz.client.player.Connection;
 import io.fairbuzz.client.player.Connector;
-import io.fairbuzz.client.player.HandshakeProbe;
 import io.fairbuzz.client.player.Scheduler;
-import java.util.concurrent.CompletableFuture;
 
 /** Puts a link with injected delay between a session and the connections of {@code transport}. */
 public record DelayedConnector(Connector transport, Scheduler scheduler, LinkDelay delay, LinkObserver observer)
@@ -19,11 +17,5 @@ public record DelayedConnector(Connector transport, Scheduler scheduler, LinkDel
         DelayedConnection connection = new DelayedConnection(this, endpoint, listener);
         connection.startSetup();
         return connection;
-    }
-
-    /** Costs the three round trips of a browser's HTTP probe. */
-    @Override
-    public CompletableFuture<Boolean> probeEndpoint(String endpoint) {
-        return HandshakeProbe.probeEndpoint(this, endpoint);
     }
 }
