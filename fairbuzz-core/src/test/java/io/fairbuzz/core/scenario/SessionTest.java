@@ -21,8 +21,8 @@ class SessionTest {
     }
 
     @Test
-    void fourthConnectionClosesTheOldest() {
-        for (int index = 0; index < 3; index++) {
+    void thirteenthConnectionClosesTheOldest() {
+        for (int index = 0; index < 12; index++) {
             assertThat(original.frames).containsExactly("welcome");
             shard.joinPlayer(shard.gatewayB, "player");
         }
