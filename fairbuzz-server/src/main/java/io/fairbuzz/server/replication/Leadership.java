@@ -2,6 +2,7 @@ package io.fairbuzz.server.replication;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +15,9 @@ final class Leadership {
     private final Executor replicaExecutor;
     private final AtomicBoolean open = new AtomicBoolean(true);
 
+    /** The entries that wait in {@link #replicaExecutor} for the node's lock. */
+    private final AtomicInteger queuedEntryCount = new AtomicInteger();
+
     Leadership(RaftNode node, long term, Executor replicaExecutor) {
         this.node = node;
         this.term = term;
@@ -24,10 +28,30 @@ final class Leadership {
         return term;
     }
 
+    /** Does not block, and keeps the order of successive calls. */
     void appendEntry(byte[] data) {
-        if (open.get() && !node.appendEntry(term, data) && open.getAndSet(false)) {
+        appendEntry(data, false);
+    }
+
+    void appendEntry(byte[] data, boolean paced) {
+        if (queuedEntryCount.get() == 0 && tryAppendEntry(data, paced)) {
+            return;
+        }
+        queuedEntryCount.incrementAndGet();
+        replicaExecutor.execute(() -> {
+            while (!tryAppendEntry(data, false)) {}
+            queuedEntryCount.decrementAndGet();
+        });
+    }
+
+    /** Returns false if the node's lock is held. */
+    private boolean tryAppendEntry(byte[] data, boolean paced) {
+        RaftNode.AppendResult result =
+                open.get() ? node.tryAppendEntry(term, data, paced) : RaftNode.AppendResult.REFUSED;
+        if (result == RaftNode.AppendResult.REFUSED && open.getAndSet(false)) {
             stepDown("too many entries are waiting for a quorum or for the disk");
         }
+        return result != RaftNode.AppendResult.LOCKED;
     }
 
     void refuseFurtherEntries() {

@@ -17,10 +17,16 @@ public interface ReplicatedLog extends AutoCloseable {
     /**
      * Proposes an entry without waiting. {@code data} must not be modified afterward, and must be neither empty nor a
      * single zero byte, which are the replication layer's own entries. Does nothing unless
-     * this replica leads in {@code term}. The entries that one thread appends in a term commit in order and without
+     * this replica leads in {@code term}. The entries of successive calls in a term commit in order and without
      * gaps, or else that leadership ends and only a prefix of them commits.
      */
     void append(long term, byte[] data);
+
+    /** Like {@link #append}, but may send the entry only to a quorum. The caller must then call {@link #sendDeferredEntries}. */
+    void appendPaced(long term, byte[] data);
+
+    /** Sends the paced entries that are due. Returns the microseconds until the next call is due, or {@link Long#MAX_VALUE}. */
+    long sendDeferredEntries();
 
     /**
      * Completes once {@link ReplicatedStateMachine#apply} has been called for every entry that was committed before
