@@ -22,7 +22,7 @@ public final class StreamRouter {
     private static final Logger LOG = LoggerFactory.getLogger(StreamRouter.class);
     private static final int WIRE_VERSION = 2;
 
-    /** Receives a gateway's packets on a transport or shard thread. It must not block, and may drop a packet if its queue is full. */
+    /** Receives a gateway's packets on any thread, also within the gateway's own calls. It must not block, and may drop a packet if its queue is full. */
     public interface GatewayInbox {
         void receivePacket(String fromNodeId, int shard, ReplicaPacket packet);
     }
@@ -30,6 +30,9 @@ public final class StreamRouter {
     /** The counterpart of {@link GatewayInbox} for a replica. */
     interface ReplicaInbox {
         void receivePacket(String fromNodeId, long gatewayId, GatewayPacket packet);
+
+        /** See {@link StreamRouter#runPrimaryTimers}. */
+        long runDueTimers(long intervalMicros);
     }
 
     private interface Receiver {
@@ -41,7 +44,7 @@ public final class StreamRouter {
     private final ClusterView cluster;
     private final Map<Long, GatewayInbox> gateways = new ConcurrentHashMap<>();
     private final Map<Integer, ReplicaInbox> replicas = new ConcurrentHashMap<>();
-    private final BurstThrottle burstThrottle = new BurstThrottle();
+
     private final SilenceMonitor silenceMonitor = new SilenceMonitor();
 
     public StreamRouter(NodeTransport transport, ClusterView cluster) {
@@ -79,9 +82,18 @@ public final class StreamRouter {
         };
     }
 
-    /** Returns the throttle that this node's gateways feed and its replicas obey. */
-    public BurstThrottle getBurstThrottle() {
-        return burstThrottle;
+    /**
+     * Runs the due timers of this node's primaries on a gateway's thread, which saves their own threads a wake-up.
+     *
+     * @param intervalMicros the longest time until the gateway calls again
+     * @return the time within which it must call again, at most {@code intervalMicros}
+     */
+    public long runPrimaryTimers(long intervalMicros) {
+        long dueInMicros = intervalMicros;
+        for (ReplicaInbox replica : replicas.values()) {
+            dueInMicros = Math.min(dueInMicros, replica.runDueTimers(intervalMicros));
+        }
+        return dueInMicros;
     }
 
     /** Returns what this node's gateways hear and accept, which its primaries read. */
