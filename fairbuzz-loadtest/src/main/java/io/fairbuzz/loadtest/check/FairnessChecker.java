@@ -11,6 +11,8 @@ import java.util.List;
  */
 final class FairnessChecker {
     private static final String DELAY_FLAG = "unexplained_delay";
+    private static final long FLAG_TOLERANCE_MICROS = 50_000;
+    private static final long MAX_UNFLAGGED_DELAY_MICROS = 1_000_000;
 
     // How much slower than the runner-up a winner can truly be.
     private static final long MAX_VERIFIED_DEFICIT_MICROS = 50_000;
@@ -75,8 +77,7 @@ final class FairnessChecker {
         countIf(round, round.hasFlag(DELAY_FLAG), Counter.HONEST_FLAGGED);
         // The server cannot tell the generator's lag from link delay, which makes such a refusal inconclusive.
         boolean refusedForDelay = "late".equals(record.reply) || "excessive_delay".equals(record.reply);
-        long lagMicros =
-                refusedForDelay ? Math.max(0, record.promptReadLagUs - record.promptBackdateUs) + record.writeLagUs : 0;
+        long lagMicros = refusedForDelay ? computeMaxGeneratorLagMicros(record) : 0;
         if (!isEligible(round, lagMicros)) {
             countIf(round, isEligible(round, 0), Counter.REFUSED_AFTER_GENERATOR_LAG);
             return;
@@ -128,7 +129,6 @@ final class FairnessChecker {
 
     /** A client that also delays its control frames equals a slower link: it can win unflagged, but not verified. */
     private void checkWinner(PlayerRound round) {
-
         boolean flagged = !leaders.getFirst().flags().isEmpty();
         long deficitMicros = round.record().trueReactionUs
                 - (leaders.size() > 1
@@ -136,6 +136,9 @@ final class FairnessChecker {
                         : question.ruling().cutoffUs());
         countIf(round, round.isHonest(), Counter.HONEST_WINNERS);
         countIf(round, round.isHonest() && flagged, Counter.HONEST_WINNERS_FLAGGED);
+        if (round.isHonest() && leaders.getFirst().flags().equals(List.of(DELAY_FLAG))) {
+            attributeFlag(round, -deficitMicros);
+        }
         countIf(round, round.isHonest() && question.isWinnerVerified(), Counter.HONEST_WINNERS_VERIFIED);
         countIf(round, isUnderstated(round) && deficitMicros > 0, Counter.UNDER_REPORT_WINNERS);
         countIf(round, isUnderstated(round) && deficitMicros > 0 && flagged, Counter.UNDER_REPORT_WINNERS_FLAGGED);
@@ -147,6 +150,25 @@ final class FairnessChecker {
         if (!flagged && round.getHonesty() == Honesty.UNDER_REPORT && deficitMicros > MAX_UNFLAGGED_DEFICIT_MICROS) {
             findings.addViolation(Violation.UNFLAGGED_UNDERSTATEMENT, round.describeFailure(text));
         }
+    }
+
+    /** Applies the documented flag rule to the server's evidence, less the generator's own lag. */
+    private void attributeFlag(PlayerRound round, long marginMicros) {
+        Long unexplainedMicros = question.record().winnerUnexplainedUs;
+        if (unexplainedMicros == null) {
+            return;
+        }
+        long excessMicros =
+                unexplainedMicros - Math.min(marginMicros + FLAG_TOLERANCE_MICROS, MAX_UNFLAGGED_DELAY_MICROS);
+        countIf(round, round.record().writeLagUs >= excessMicros, Counter.WINNER_FLAGS_FROM_GENERATOR_MIN);
+        countIf(
+                round,
+                computeMaxGeneratorLagMicros(round.record()) >= excessMicros,
+                Counter.WINNER_FLAGS_FROM_GENERATOR_MAX);
+    }
+
+    private static long computeMaxGeneratorLagMicros(RoundRecord record) {
+        return Math.max(0, record.promptReadLagUs - record.promptBackdateUs) + record.writeLagUs;
     }
 
     private static boolean isUnderstated(PlayerRound round) {

@@ -28,6 +28,10 @@ public final class Findings {
         HONEST_FLAGGED,
         HONEST_WINNERS,
         HONEST_WINNERS_FLAGGED,
+        /** Of those flags, the ones that would be absent if the generator had written the answer on time. */
+        WINNER_FLAGS_FROM_GENERATOR_MIN,
+        /** Like {@link #WINNER_FLAGS_FROM_GENERATOR_MIN}, if the prompt also waited unread for as long as it can have. */
+        WINNER_FLAGS_FROM_GENERATOR_MAX,
         HONEST_WINNERS_VERIFIED,
         /** Accepted answers of {@code under_report} and {@code inflate_rtt} players. */
         UNDER_REPORT_ACCEPTED,

@@ -52,7 +52,9 @@ public final class HistoryChecker {
             return;
         }
         findings.rulingCount++;
-
+        if (question.lacksPolledRuling()) {
+            violations.accept(Violation.MISSING_DELIVERY, "the long poll returned no ruling: " + question.failure);
+        }
         if (!ruling.roomId().equals(room.roomId) || ruling.question() != question.round) {
             violations.accept(
                     Violation.CHANGED_RULING, "read question " + ruling.question() + " of " + ruling.roomId());

@@ -1,10 +1,12 @@
 package io.fairbuzz.loadtest.generator;
 
+import io.fairbuzz.client.host.HostApiException;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostResponse;
 import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.workload.Draws;
+import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.PlayerGrant;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The host API of one room, as one worker uses it. A request goes first to the node that was primary at the start. */
 final class RoomHost {
-    private static final long CONFLICT_RETRY_MILLIS = 50;
+    private static final long RETRY_MILLIS = 50;
 
     private final HostClient client;
     private final TargetCluster cluster;
@@ -91,27 +93,44 @@ final class RoomHost {
     }
 
     /** Opens each question at its scheduled time, or as soon after it as the previous question has a ruling. */
-    void scheduleQuestions(Draws draws, List<byte[]> bodies, long startAt) {
+    void scheduleQuestions(Draws draws, List<byte[]> bodies, long startAt, BatchOpener batchOpener) {
+        Workload.Host host = draws.workload().host();
         for (byte[] body : bodies) {
             QuestionRecord question = new QuestionRecord();
             history.questions.add(question);
             question.round = history.questions.size();
+            question.polled = host.longPolls();
             question.mayHaveMetFault = !draws.workload().faults().isEmpty();
             question.scheduledAt = startAt + draws.drawQuestionMicros(history.roomIndex, question.round);
             Runnable task = () -> {
                 question.sendLagUs = RunClock.getTimeMicros() - question.scheduledAt;
-                previousQuestion = previousQuestion.thenCompose(_ -> {
-                    CompletableFuture<Boolean> opened = new CompletableFuture<>();
-                    openQuestion(question, body, opened);
-                    return opened;
-                });
+                // A room that is behind its schedule, or that fails in its batch, is opened alone.
+                CompletableFuture<Boolean> openedInBatch = host.batchSize() > 0 && previousQuestion.isDone()
+                        ? openInBatch(question, batchOpener)
+                        : previousQuestion.thenApply(_ -> false);
+                previousQuestion = openedInBatch
+                        .thenCompose(isOpen -> {
+                            CompletableFuture<Boolean> opened = new CompletableFuture<>();
+                            if (isOpen) {
+                                recordOpening(question, opened);
+                            } else {
+                                openQuestion(question, body, opened);
+                            }
+                            return opened;
+                        })
+                        .thenAccept(isOpen -> {
+                            if (isOpen && host.longPolls()) {
+                                pollRuling(question);
+                            }
+                        });
             };
             timers.schedule(task, question.scheduledAt - RunClock.getTimeMicros(), TimeUnit.MICROSECONDS);
         }
     }
 
-    boolean hasOpenedAllQuestions() {
-        return history.questions.isEmpty() || history.questions.getLast().openedAt != 0;
+    /** Returns whether every question has opened, and every long poll has returned its ruling. */
+    boolean isSettled() {
+        return history.questions.stream().allMatch(question -> question.openedAt != 0 && !question.lacksPolledRuling());
     }
 
     /** Called on any player's event loop. */
@@ -119,6 +138,32 @@ final class RoomHost {
         if (round > lastRuledRound.get() && lastRuledRound.getAndAccumulate(round, Math::max) < round) {
             firstRulingListener.accept(this, round);
         }
+    }
+
+    private CompletableFuture<Boolean> openInBatch(QuestionRecord question, BatchOpener batchOpener) {
+        question.sentAt = RunClock.getTimeMicros();
+        return batchOpener.openQuestion(history.roomId, question.round);
+    }
+
+    private static void recordOpening(QuestionRecord question, CompletableFuture<Boolean> opened) {
+        question.openedAt = RunClock.getTimeMicros();
+        question.failure = null;
+        opened.complete(true);
+    }
+
+    /** Uses any node, as a backend behind a load balancer does. */
+    private void pollRuling(QuestionRecord question) {
+        client.awaitRuling(history.roomId, question.round).whenComplete((ruling, failure) -> {
+            if (failure == null) {
+                question.reads.add(new QuestionRecord.RulingRead("a long poll", 200, ruling.digest(), 0));
+                question.ruledAt = RunClock.getTimeMicros();
+            } else if (failure.getCause() instanceof HostApiException error && error.getStatus() == 404) {
+                question.reads.add(new QuestionRecord.RulingRead("a long poll", 404, null, 0));
+            } else {
+                question.failure = failure.toString();
+                timers.schedule(() -> pollRuling(question), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        });
     }
 
     private void openQuestion(QuestionRecord question, byte[] body, CompletableFuture<Boolean> opened) {
@@ -130,16 +175,13 @@ final class RoomHost {
         }
         sendRequest("PUT", "/questions/" + question.round, body).whenComplete((response, failure) -> {
             if (failure == null && response.status() / 100 == 2) {
-                question.openedAt = RunClock.getTimeMicros();
-                question.failure = null;
-                opened.complete(true);
+                recordOpening(question, opened);
                 return;
             }
             question.failure =
                     failure != null ? failure.toString() : new String(response.body(), StandardCharsets.UTF_8);
             if (failure != null || response.status() == 409 || response.isRetryable()) {
-                timers.schedule(
-                        () -> openQuestion(question, body, opened), CONFLICT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+                timers.schedule(() -> openQuestion(question, body, opened), RETRY_MILLIS, TimeUnit.MILLISECONDS);
             } else {
                 opened.complete(false);
             }

@@ -1,9 +1,11 @@
 package io.fairbuzz.loadtest.generator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostResponse;
 import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord.RulingRead;
+import io.fairbuzz.protocol.host.AnswerReport;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.RoomState;
 import io.fairbuzz.protocol.host.Ruling;
@@ -65,6 +67,7 @@ final class RulingReader {
         for (QuestionRecord question : room.getHistory().questions) {
             question.ruling =
                     readPages(question, "any node", target -> readFromAnyNode(room, target + "&wait_ms=5000"));
+            readWinnerEvidence(room, question);
             for (String nodeId : replicas) {
                 int nodeIndex = cluster.findNodeIndex(nodeId);
                 if (question.ruling != null && nodeIndex >= 0) {
@@ -74,6 +77,21 @@ final class RulingReader {
                             target -> readReplica(nodeIndex, room.getPath() + target + "&replica=local"));
                 }
             }
+        }
+    }
+
+    private void readWinnerEvidence(RoomHost room, QuestionRecord question) {
+        Ruling ruling = question.ruling;
+        if (ruling == null
+                || ruling.ranking().stream()
+                        .noneMatch(entry ->
+                                !entry.flags().isEmpty() && entry.playerId().equals(ruling.winner()))) {
+            return;
+        }
+        HostResponse response = readFromAnyNode(room, "/questions/" + question.round + "/answers/" + ruling.winner());
+        if (response.status() == 200) {
+            JsonNode millis = response.decodeBody(AnswerReport.class).evidence().path("unexplained_delay_ms");
+            question.winnerUnexplainedUs = millis.isNumber() ? Math.round(millis.asDouble() * 1000) : null;
         }
     }
 

@@ -125,7 +125,8 @@ final class Worker implements AutoCloseable {
         for (int round = 1; round <= workload.roundCount(); round++) {
             bodies.add(HostJson.encode(workload.question().buildBody(round)));
         }
-        listHostedRooms().forEach(room -> room.scheduleQuestions(draws, bodies, startAt));
+        BatchOpener batchOpener = new BatchOpener(client, workload, hostTimers);
+        listHostedRooms().forEach(room -> room.scheduleQuestions(draws, bodies, startAt, batchOpener));
         loops.forEach(loop -> loop.scheduleRounds(startAt));
         listHostedRooms().forEach(room -> startJudgementsIfDrawn(room.getHistory()));
         // Round 1 must find the host's connections open, as later rounds do.
@@ -150,8 +151,8 @@ final class Worker implements AutoCloseable {
                         .reduce(lastWindowEndMicros, Math::max);
         sleepUntil(endAt + POLL_INTERVAL_MILLIS * 1000);
         visitPlayers(SimulatedPlayer::cancelJoin);
-        BooleanSupplier isSettled = () ->
-                rooms.stream().allMatch(RoomHost::hasOpenedAllQuestions) && matchAllPlayers(SimulatedPlayer::isSettled);
+        BooleanSupplier isSettled =
+                () -> rooms.stream().allMatch(RoomHost::isSettled) && matchAllPlayers(SimulatedPlayer::isSettled);
         long rulingCount;
         do {
             rulingCount = getProgress().rulingCount();

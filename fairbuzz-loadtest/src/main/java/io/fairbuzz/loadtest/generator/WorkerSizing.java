@@ -3,13 +3,13 @@ package io.fairbuzz.loadtest.generator;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.fairbuzz.loadtest.workload.Population;
 import io.fairbuzz.loadtest.workload.Workload;
-import io.fairbuzz.protocol.player.PlayerProtocol;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 
 /** The number of worker processes that a workload needs, and their JVM options. */
 public final class WorkerSizing {
     private static final int MAX_SOCKETS_PER_WORKER = 16_000;
+    private static final int SOCKETS_PER_PLAYER_UNDER_FAULTS = 4;
     private static final long BASE_HEAP_BYTES = 192L << 20;
     private static final long HEAP_BYTES_PER_PLAYER = 48_000;
     private static final long HEAP_BYTES_PER_ANSWER = 1_000;
@@ -26,7 +26,7 @@ public final class WorkerSizing {
     /** Leaves a fifth of the open-file limit unused. Players hedge under overload and faults, and a disconnect
      * leaves a socket open. */
     public static int computeWorkerCount(Workload workload) {
-        double socketsPerPlayer = (workload.faults().isEmpty() ? 2 : PlayerProtocol.MAX_CONNECTIONS_PER_SESSION)
+        double socketsPerPlayer = (workload.faults().isEmpty() ? 2 : SOCKETS_PER_PLAYER_UNDER_FAULTS)
                 + workload.linkEvents().stream()
                         .filter(Workload.LinkEvent::disconnect)
                         .mapToDouble(event -> event.share()

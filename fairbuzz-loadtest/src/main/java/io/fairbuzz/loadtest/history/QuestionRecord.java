@@ -28,6 +28,9 @@ public final class QuestionRecord {
     /** Whether an injected fault may have been active during the question. */
     public boolean mayHaveMetFault;
 
+    /** Whether the host waits for the ruling with a long poll. */
+    public boolean polled;
+
     /** The generator's scheduling delay. */
     public volatile long sendLagUs;
 
@@ -45,6 +48,13 @@ public final class QuestionRecord {
     /** The whole ruling, read after the last round and the last fault. */
     public volatile @Nullable Ruling ruling;
 
-    /** Each read began after a player or the host had seen the ruling. */
+    /** The {@code unexplained_delay_ms} of a flagged winner's evidence, in microseconds. */
+    public volatile @Nullable Long winnerUnexplainedUs;
+
+    /** Each read is a long poll of the opened question, or began after a player or the host had seen the ruling. */
     public List<RulingRead> reads = new CopyOnWriteArrayList<>();
+
+    public boolean lacksPolledRuling() {
+        return polled && ruledAt == 0;
+    }
 }

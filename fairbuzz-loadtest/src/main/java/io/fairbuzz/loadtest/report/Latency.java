@@ -10,6 +10,8 @@ public enum Latency {
     SERVICE_LAG,
     /** From the first socket of a room yielding the ruling to each one yielding it. */
     RULING_FAN_OUT,
+    /** From the first socket of a room yielding the ruling to the host's long poll returning all of it, or 0 if earlier. */
+    HOST_RULING_LAG,
     /** From the scheduled question to the prompt being read. */
     PROMPT_LAG,
     /** From writing an answer to reading its reply. */

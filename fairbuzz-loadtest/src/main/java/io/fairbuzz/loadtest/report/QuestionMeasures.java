@@ -37,6 +37,9 @@ final class QuestionMeasures {
         room.players.forEach(player -> addInput(player, firstRulingReadAt));
         records.forEach(record -> addSamples(record, firstRulingReadAt));
         addSample(Latency.GENERATOR_LAG, question.sendLagUs);
+        if (question.ruledAt != 0 && firstRulingReadAt != 0) {
+            addSample(Latency.HOST_RULING_LAG, Math.max(0, question.ruledAt - firstRulingReadAt));
+        }
     }
 
     Map<Latency, List<Long>> getLatencies() {

@@ -80,6 +80,8 @@ public record Report(ObjectNode json) {
         lines.add(formatFields(
                 "honest_winners",
                 "honest_winners_flagged",
+                "winner_flags_from_generator_min",
+                "winner_flags_from_generator_max",
                 "honest_winners_verified",
                 "wall_time_limit_rulings",
                 "seats_refused"));

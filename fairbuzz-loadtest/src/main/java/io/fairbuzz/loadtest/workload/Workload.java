@@ -21,6 +21,7 @@ public record Workload(
         Behaviors behaviors,
         double churnPerRound,
         double judgementShare,
+        Host host,
         List<JoinEvent> joinEvents,
         List<LinkEvent> linkEvents,
         List<Fault> faults) {
@@ -46,6 +47,7 @@ public record Workload(
                 behaviors,
                 churnPerRound,
                 judgementShare,
+                host,
                 joinEvents,
                 linkEvents,
                 newFaults);
@@ -73,6 +75,14 @@ public record Workload(
             double underReport,
             double inflateRtt,
             double stopReading) {}
+
+    /**
+     * How the host uses the API.
+     *
+     * @param batchSize the most rooms in one {@code POST /v1/questions}, or 0 for one {@code PUT} for each room
+     * @param longPolls whether the host waits for every whole ruling
+     */
+    public record Host(int batchSize, boolean longPolls) {}
 
     public record JoinEvent(long startMicros, long durationMicros, int playerCount) {}
 

@@ -13,6 +13,7 @@ import io.fairbuzz.loadtest.workload.Workload.Handoff;
 import io.fairbuzz.loadtest.workload.Workload.JoinEvent;
 import io.fairbuzz.loadtest.workload.Workload.LinkClass;
 import io.fairbuzz.loadtest.workload.Workload.LinkEvent;
+import io.fairbuzz.protocol.host.HostLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,7 @@ public final class WorkloadFile {
                 "behaviors",
                 "churn_per_round",
                 "judgement_share",
+                "host",
                 "join_events",
                 "link_events",
                 "faults");
@@ -93,6 +95,12 @@ public final class WorkloadFile {
         }
     }
 
+    private static Workload.Host parseHost(JsonFields host) {
+        return new Workload.Host(
+                host.hasField("batch_size") ? host.getInt("batch_size", 1, HostLimits.MAX_BULK_ROOM_COUNT) : 0,
+                host.getFlag("long_poll"));
+    }
+
     private Workload parseFields() throws IOException {
         int roomCount = root.getInt("rooms", 1, MAX_PLAYER_COUNT);
         int playerCount = root.getInt("players", 0, MAX_PLAYER_COUNT);
@@ -113,6 +121,7 @@ public final class WorkloadFile {
                 parseBehaviors(root.getObject("behaviors")),
                 root.getOptionalNumber("churn_per_round", 0, 1),
                 root.getOptionalNumber("judgement_share", 0, 1),
+                parseHost(root.getObject("host").allowOnly("batch_size", "long_poll")),
                 listEvents("join_events").stream().map(this::parseJoinEvent).toList(),
                 listEvents("link_events").stream()
                         .map(event -> parseLinkEvent(event, links))

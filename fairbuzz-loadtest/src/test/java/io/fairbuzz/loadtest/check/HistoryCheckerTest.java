@@ -52,6 +52,8 @@ class HistoryCheckerTest {
                     room.question.ruling = null;
                     room.question.reads.add(new RulingRead("any node", 0, null, 0));
                 }),
+                new Defect(
+                        Violation.MISSING_DELIVERY, "a long poll never returns", room -> room.question.polled = true),
                 new Defect(Violation.WRONG_ORDER, "arrival order", room -> room.publishRuling("b", "c", "a")),
                 new Defect(
                         Violation.WRONG_CUTOFF,
@@ -282,6 +284,27 @@ class HistoryCheckerTest {
         assertThat(checkHistory("").violations).doesNotContainKey(Violation.SILENT_DROP);
         fixture.getPlayer("b").leftAt = START_AT + 17_000_000;
         assertThat(checkHistory("").violations).containsKey(Violation.SILENT_DROP);
+    }
+
+    /** The winner's margin is 100 ms, so more than 150 ms of unexplained time is flagged. */
+    @ParameterizedTest
+    @CsvSource({
+        "unexplained_delay, 30, 0, 1, 1",
+        "unexplained_delay, 29, 1, 0, 1",
+        "unexplained_delay, 20, 9, 0, 0",
+        "unverified_round_trip, 500, 0, 0, 0"
+    })
+    void flagIsAttributedToTheGeneratorOnlyIfItsLagCoversTheExcess(
+            String flag, long writeLagMillis, long readLagMillis, int expectedMinCount, int expectedMaxCount) {
+        fixture.flags = List.of(flag);
+        fixture.publishRuling("a", "b", "c");
+        fixture.question.winnerUnexplainedUs = 180_000L;
+        fixture.getRound("a").writeLagUs = writeLagMillis * 1000;
+        fixture.getRound("a").promptReadLagUs = readLagMillis * 1000;
+        Findings findings = checkHistory("");
+        assertThat(findings.sumCounts(Counter.HONEST_WINNERS_FLAGGED)).isEqualTo(1);
+        assertThat(findings.sumCounts(Counter.WINNER_FLAGS_FROM_GENERATOR_MIN)).isEqualTo(expectedMinCount);
+        assertThat(findings.sumCounts(Counter.WINNER_FLAGS_FROM_GENERATOR_MAX)).isEqualTo(expectedMaxCount);
     }
 
     @Test

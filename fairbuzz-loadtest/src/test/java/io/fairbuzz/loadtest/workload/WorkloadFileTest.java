@@ -36,6 +36,8 @@ class WorkloadFileTest {
             'link_events': [{'round': 1, 'duration_ms': 1, 'link': 'wifi'}] | link_events[0].link must be one of [fiber]
             'links': [{'name': 'a', 'share': 0.5, 'rtt_ms': 1}] | links[].share must add up to 1
             'room_size': {'distribution': 'zipf', 'exponent': 1, 'max': 2} | room_size.max must be an integer from 3
+            'host': {'batch': 5} | unknown field host.batch
+            'host': {'batch_size': 0} | host.batch_size must be an integer from 1
             'rounds': 1.5 | rounds must be an integer
             'reaction_ms': {'distribution': 'lognormal', 'median': 5} | reaction_ms.sigma must be a number
             """)
