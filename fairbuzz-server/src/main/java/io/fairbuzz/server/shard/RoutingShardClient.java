@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,8 +82,8 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
                         new BinaryWriter().writeOptional(reply.orElse(null)).toByteArray());
     }
 
-    private CompletableFuture<Optional<HostReply>> sendToNode(String nodeId, int shard, HostRequest request) {
-        long timeoutMillis = request.waitMillis() + ATTEMPT_TIMEOUT_MILLIS;
+    private CompletableFuture<Optional<HostReply>> sendToNode(
+            String nodeId, int shard, HostRequest request, long timeoutMillis) {
         if (nodeId.equals(transport.getLocalNodeId())) {
             return server.serveRequest(host.findReplica(shard), request)
                     .copy()
@@ -110,14 +111,18 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
                 .thenApply(bytes -> Optional.ofNullable(new BinaryReader(bytes).readOptional(HostReply::read)));
     }
 
-    /** One request with its retries. Attempts are sequential. */
+    /**
+     * One request with its retries. Attempts are sequential, except that an overdue command stays pending while the other
+     * replicas are tried: its node may be paused, or may be a primary whose disks are slow.
+     */
     private final class Call {
         final CompletableFuture<HostReply> result = new CompletableFuture<>();
 
         private final int shard;
         private final HostRequest request;
         private final long startedAt = System.nanoTime();
-        private boolean mayHaveTakenEffect;
+        private final Set<String> pendingNodeIds = ConcurrentHashMap.newKeySet();
+        private volatile boolean mayHaveTakenEffect;
 
         Call(int shard, HostRequest request) {
             this.shard = shard;
@@ -134,11 +139,12 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
             }
             Optional.ofNullable(responsiveNodes.get(shard)).ifPresent(nodeIds::add);
             nodeIds.addAll(cluster.getReplicas(shard));
+            nodeIds.removeAll(pendingNodeIds);
             tryNextReplica(nodeIds.iterator());
         }
 
         private void tryNextReplica(Iterator<String> nodeIds) {
-            if (result.isCancelled()) {
+            if (result.isDone()) {
                 return;
             }
             long remainingWaitMillis = request.waitMillis() - getElapsedMillis();
@@ -151,7 +157,7 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
                 return;
             }
             String nodeId = nodeIds.next();
-            sendToNode(nodeId, shard, request.withWaitMillis(Math.clamp(remainingWaitMillis, 0, MAX_POLL_MILLIS)))
+            startAttempt(nodeId, request.withWaitMillis(Math.clamp(remainingWaitMillis, 0, MAX_POLL_MILLIS)))
                     .whenComplete((reply, failure) -> {
                         if (failure != null || reply.equals(Optional.of(UNAVAILABLE))) {
                             LOG.debug("Node {} did not answer a request to shard {}", nodeId, shard, failure);
@@ -165,6 +171,31 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
                             finishCall(nodeId, reply.get());
                         }
                     });
+        }
+
+        private CompletableFuture<Optional<HostReply>> startAttempt(String nodeId, HostRequest attempt) {
+            if (!HostQueries.needsPrimary(attempt)) {
+                return sendToNode(nodeId, shard, attempt, attempt.waitMillis() + ATTEMPT_TIMEOUT_MILLIS);
+            }
+            CompletableFuture<Optional<HostReply>> command =
+                    sendToNode(nodeId, shard, attempt, RETRY_TIMEOUT_MILLIS + ATTEMPT_TIMEOUT_MILLIS);
+            return command.copy()
+                    .orTimeout(ATTEMPT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .whenComplete((_, failure) -> {
+                        if (failure instanceof TimeoutException) {
+                            awaitOverdueCommand(nodeId, command);
+                        }
+                    });
+        }
+
+        private void awaitOverdueCommand(String nodeId, CompletableFuture<Optional<HostReply>> command) {
+            pendingNodeIds.add(nodeId);
+            command.whenComplete((reply, failure) -> {
+                if (failure == null && reply.isPresent() && !reply.get().equals(UNAVAILABLE)) {
+                    finishCall(nodeId, reply.get());
+                }
+                pendingNodeIds.remove(nodeId);
+            });
         }
 
         private void finishCall(String nodeId, HostReply reply) {
