@@ -32,10 +32,10 @@ public final class ClientPort implements AutoCloseable {
             ClientPortOptions options, StreamRouter router, ClientSecurity security, EndpointProvider endpoints)
             throws IOException {
         List<GatewayDriver> drivers = new CopyOnWriteArrayList<>();
-        SilenceMonitor silenceMonitor = new SilenceMonitor();
+        SilenceMonitor silenceMonitor = router.getSilenceMonitor();
         PlayerMover mover = new PlayerMover(GatewayEventLoop::getNowMicros);
         SocketServer server = new SocketServer(options, HANDSHAKE_TIMEOUT, Epoll.isAvailable(), loop -> {
-            GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, silenceMonitor);
+            GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, mover, silenceMonitor);
             drivers.add(driver);
             return driver;
         });
