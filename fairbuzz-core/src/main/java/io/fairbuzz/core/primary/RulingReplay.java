@@ -72,7 +72,9 @@ final class RulingReplay {
                 return;
             }
             PlayerOutcome outcome = result == null ? PlayerOutcome.NO_ANSWER : result.toOutcome();
-            if (attachment.startsSession && parts.body() != null) {
+            // A question does not wait for an excluded player, who may therefore have missed its prompt.
+            boolean excluded = result != null && !result.eligible();
+            if ((attachment.startsSession || excluded) && parts.body() != null) {
                 JudgedAnswer late = player.spectator ? null : archive.findLateAnswer(roomId, question, player.id);
                 String choice = late == null ? outcome.choice() : late.answer().choice();
                 attachment.stream.appendMessage(new PrimaryMessage.Recap(
