@@ -25,7 +25,7 @@ final class LinkEligibility {
             boolean isFree = switch (interruption.cause()) {
                 case SERVICE -> isFastSetup;
                 case CLOSE -> isFastSetup && ++closeCount == 1;
-                case STALL, SILENT_LOSS, ABSENCE -> false;
+                case STALL, PROXY_STALL, SILENT_LOSS, ABSENCE -> false;
             };
             if (!isFree) {
                 if (interruption.cause() == Interruption.Cause.ABSENCE

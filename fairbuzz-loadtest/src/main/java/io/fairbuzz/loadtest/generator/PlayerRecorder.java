@@ -197,6 +197,7 @@ final class PlayerRecorder implements LinkObserver {
     }
 
     private void recordWelcome(long readAt, long deliveredAt, DelayedConnection connection) {
+        player.endProxyStalls(deliveredAt);
         long injectedMicros = connection.getJoinDelayMicros();
         if (player.welcomeReadAt == 0) {
             player.welcomeReadAt = readAt;

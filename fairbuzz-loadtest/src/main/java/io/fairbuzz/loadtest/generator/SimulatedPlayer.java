@@ -6,6 +6,7 @@ import io.fairbuzz.client.player.PlayerListener;
 import io.fairbuzz.client.player.PlayerSession;
 import io.fairbuzz.client.player.Scheduler;
 import io.fairbuzz.client.player.StandbyMode;
+import io.fairbuzz.loadtest.check.ServiceFaults;
 import io.fairbuzz.loadtest.faults.Fault;
 import io.fairbuzz.loadtest.faults.ProxyFault;
 import io.fairbuzz.loadtest.history.Interruption;
@@ -148,6 +149,12 @@ final class SimulatedPlayer implements PlayerListener, Connector {
         SplittableRandom random = draws.createRandom(Draws.Purpose.PROXY_FAULT, plan.key(), proxyFault.index());
         for (DelayedConnection connection : connections) {
             if (random.nextDouble() < fault.share() && isBehindProxy.test(connection.getEndpoint())) {
+                long nowMicros = loop.getTimeMicros();
+                if (stalls && !ServiceFaults.includesStall(fault.share(), fault.durationMs() * 1000)) {
+                    record.recordProxyStall(nowMicros, endAt);
+                } else if (!ServiceFaults.includesReset(fault.share())) {
+                    record.recordProxyReset(nowMicros, connection.getPeakSetupRttMicros() - record.jitterUs);
+                }
                 if (stalls) {
                     connection.stallUntil(endAt);
                 } else {

@@ -10,6 +10,8 @@ public record Interruption(Cause cause, long startAt, long endAt, long injectedU
     public enum Cause {
         /** The player's link delivered nothing. */
         STALL,
+        /** A proxy held one connection, in a stall that is no service fault. The next welcome ends it early. */
+        PROXY_STALL,
         /** The player's connection ended without a FIN or a RST. */
         SILENT_LOSS,
         /** The player closed or reset the connection. */

@@ -69,6 +69,29 @@ public final class PlayerRecord {
         return record;
     }
 
+    /** Records a stall that is no service fault. */
+    public void recordProxyStall(long startAt, long endAt) {
+        interruptions.add(createProxyStall(startAt, endAt));
+    }
+
+    /** Records a reset that is no service fault, like the player's own close. A connection and its join take 4 round trips. */
+    public void recordProxyReset(long time, long rttMicros) {
+        interruptions.add(
+                new Interruption(Interruption.Cause.CLOSE, time, time + 4 * rttMicros, 4 * rttMicros, rttMicros));
+    }
+
+    /** Call at each welcome. */
+    public void endProxyStalls(long time) {
+        interruptions.replaceAll(
+                interruption -> interruption.cause() == Interruption.Cause.PROXY_STALL && interruption.endAt() > time
+                        ? createProxyStall(interruption.startAt(), time)
+                        : interruption);
+    }
+
+    private static Interruption createProxyStall(long startAt, long endAt) {
+        return new Interruption(Interruption.Cause.PROXY_STALL, startAt, endAt, endAt - startAt, 0);
+    }
+
     public boolean wasWelcomedBefore(long time) {
         return welcomeReadAt != 0 && welcomeReadAt < time;
     }
