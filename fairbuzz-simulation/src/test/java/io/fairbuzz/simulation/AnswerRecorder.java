@@ -2,9 +2,12 @@ package io.fairbuzz.simulation;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.timing.DelayEstimator;
+import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.protocol.player.ServerMessage;
@@ -26,6 +29,8 @@ final class AnswerRecorder {
 
     /** When any session of the player first got the prompt, or 0. */
     long firstDisplayedAt;
+    /** Whether the answer reached a gateway while a ping was unanswered. */
+    boolean arrivedBeforePong;
 
     private final QuestionRecorder question;
     private final PlayerRecorder player;
@@ -182,10 +187,15 @@ final class AnswerRecorder {
         long usualMicros = evidence.probes().usualRoundTripMicros();
         long maxRoundTripMicros =
                 2 * player.link.maxTransitMicros + (player.cheat == Cheat.NONE ? 0 : Cheat.HOLD_MICROS);
+        // No prediction may exceed that of an estimator which saw the link's true extremes and no pause.
+        DelayEstimator reference = new DelayEstimator();
+        reference.addSample(0, 0, player.link.kind.minRoundTripMicros * 999 / 1000);
+        reference.addSample(0, maxRoundTripMicros * 1001 / 1000, Long.MAX_VALUE);
         Check.P7_PAUSE_CHANGES_NO_ESTIMATE.require(
                 (!hadEstablishedConnection()
                                 || usualMicros >= player.link.kind.minRoundTripMicros - ESTIMATE_TOLERANCE_MICROS)
                         && usualMicros <= maxRoundTripMicros + ESTIMATE_TOLERANCE_MICROS
+                        && evidence.predictedDelayMillis() <= Durations.toMillis(reference.predictDelayMicros(0))
                         && (maxRoundTripMicros - player.link.kind.minRoundTripMicros > MAX_STEADY_JITTER_MICROS
                                 || evidence.predictedDelayMillis() * 1000L
                                         <= 2 * (maxRoundTripMicros + ESTIMATE_TOLERANCE_MICROS)),
@@ -193,7 +203,8 @@ final class AnswerRecorder {
     }
 
     private void checkUndisturbedAnswer() {
-        // Silence that other players cause can count as a disturbance, which the evidence then reports.
+        Check.P3_DISTURBANCE_HAS_A_CAUSE.require(
+                !record.hasReceipt() || !evidence.failover() || hadCauseForDoubt(), () -> this + " has " + evidence);
         Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
                 !record.hasReceipt()
                         || evidence.failover()
@@ -209,6 +220,15 @@ final class AnswerRecorder {
                                     && !entry.flags().isEmpty()),
                     () -> this + " was flagged with " + evidence);
         }
+    }
+
+    /** Without a fault, only the first election and the silence or loss of connections can count as a disturbance. */
+    private boolean hadCauseForDoubt() {
+        long sinceAt = question.record.sentAt - Timeouts.MAX_BACKOFF_MICROS - PlayerLink.MAX_ROUND_TRIP_MICROS;
+        return arrivedBeforePong
+                || sinceAt < 0
+                || player.room.cluster.doubtRecorders.stream()
+                        .anyMatch(doubts -> doubts.hadDoubt(sinceAt, record.replyReadAt));
     }
 
     /** A new, stalled or cheating connection has too few timely samples for the server to accept a long round trip as usual. */

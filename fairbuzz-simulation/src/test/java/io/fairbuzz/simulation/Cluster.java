@@ -21,6 +21,7 @@ final class Cluster {
     final LogMonitor logMonitor = new LogMonitor();
     final List<Node> nodes = new ArrayList<>();
     final List<List<Node>> membersByShard = new ArrayList<>();
+    final List<DoubtRecorder> doubtRecorders = new ArrayList<>();
     TriggerListener triggerListener = (_, _, _) -> {};
 
     Cluster(Simulator simulator) {

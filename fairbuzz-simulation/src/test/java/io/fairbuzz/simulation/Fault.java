@@ -42,8 +42,13 @@ record Fault(Kind kind, List<Node> nodes, long startedAt, long endedAt) {
         STOP,
         DRAIN;
 
-        boolean canSeparateReplicas() {
-            return this != CLIENT_PARTITION && this != STALL_CLIENTS && this != RESET_CLIENTS;
+        /** Returns whether the fault resets the clocks of its nodes, or keeps other replicas from asking them. */
+        boolean canHideClock() {
+            return switch (this) {
+                case KILL, POWER_LOSS, OLD_DISK, EMPTY_DISK, STOP -> true;
+                case PARTITION, ONE_WAY_PARTITION, TOTAL_PARTITION -> true;
+                default -> isPause();
+            };
         }
 
         boolean isPause() {

@@ -7,6 +7,7 @@ import io.fairbuzz.core.gateway.SharedPrompt;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
 import io.fairbuzz.protocol.player.ClientMessage;
@@ -25,6 +26,8 @@ final class GatewaySocket implements PlayerConnection {
     final GatewayLoop loop;
 
     /** Each element takes the earliest possible time of its arrival. */
+    private final DoubtRecorder doubts;
+
     private final Queue<LongConsumer> unreadFrames = new ArrayDeque<>();
 
     private PlayerSession session;
@@ -34,6 +37,7 @@ final class GatewaySocket implements PlayerConnection {
     GatewaySocket(GatewayLoop loop, ClientSocket client) {
         this.loop = loop;
         this.client = client;
+        doubts = new DoubtRecorder(client);
         loop.process.sockets.add(this);
     }
 
@@ -54,6 +58,7 @@ final class GatewaySocket implements PlayerConnection {
     }
 
     void receiveClose(int closeCode) {
+        doubts.recordClose();
         enqueueFrame(_ -> {
             loop.process.sockets.remove(this);
             if (session != null && closeCode == CloseCodes.GOING_AWAY) {
@@ -117,6 +122,13 @@ final class GatewaySocket implements PlayerConnection {
     }
 
     @Override
+    public void sendRecap(QuestionRecap recap) {
+        int windowMillis = (int) Durations.toMillis(recap.answerWindowMicros());
+        writeFrame(new ServerMessage.Recap(
+                recap.question(), recap.promptJson(), windowMillis, recap.choice(), recap.late()));
+    }
+
+    @Override
     public void sendCutoff(int question, long cutoffMicros) {
         writeFrame(new ServerMessage.Cutoff(question, cutoffMicros));
     }
@@ -162,10 +174,14 @@ final class GatewaySocket implements PlayerConnection {
     }
 
     private void writeFrame(ServerMessage message) {
-        loop.thread.emitOutput(() -> client.deliverMessage(message));
+        loop.thread.emitOutput(() -> {
+            doubts.recordWrite(message);
+            client.deliverMessage(message);
+        });
     }
 
     private void handleMessage(ClientMessage message, long earliest, long latest) {
+        doubts.recordRead(message);
         switch (message) {
             case ClientMessage.Join(String playerId, String sessionId) ->
                 session = loop.gateway.joinPlayer(this, client.player.room.id, playerId, sessionId);

@@ -59,6 +59,19 @@ class MutationTest {
                 "return delayedWithoutDoubt ||",
                 "return",
                 "P3_EXCESSIVE_DELAY_IS_REFUSED"),
+        ALWAYS_REPORT_A_DISTURBANCE(
+                "primary/RoundDriver.java",
+                "return roster.monitor.evidenceClock",
+                "return true || roster.monitor.evidenceClock",
+                "P3_DISTURBANCE_HAS_A_CAUSE"),
+        FORGET_LOGGED_READINGS(
+                "primary/QuestionAges.java", "loggedReading = mark.reading();", "", "P3_ROUND_TRIP_IS_BOUNDED"),
+        SKIP_RECAP_FOR_EXCLUDED_PLAYERS("primary/RulingReplay.java", "|| excluded", "", "no prompt"),
+        COUNT_PAUSES_AS_LINK_DELAY(
+                "timing/DelayEstimator.java",
+                "peakMicros = minMicros;",
+                "peakMicros = maxMicros == Long.MAX_VALUE ? minMicros : maxMicros;",
+                "P7_"),
         NEVER_FLAG(
                 "timing/DelayFlags.java",
                 "return unexplainedMicros >",

@@ -39,14 +39,9 @@ record DeliveryChecker(RuledQuestion question, Findings findings) {
         }
     }
 
-    /** A room does not wait for an excluded player, so any fault or interruption can outlast the question. */
-    private boolean mayMissPrompt(PlayerRound round) {
-        return round.isExcluded()
-                && (question.record().mayHaveMetFault
-                        || wasInterrupted(
-                                round.player(),
-                                question.promptedAt(),
-                                Math.max(question.closedAt(), round.record().rulingReadAt)));
+    /** A room does not wait for an excluded player, who then gets the prompt as a recap, or misses the ruling too. */
+    private static boolean mayMissPrompt(PlayerRound round) {
+        return round.isExcluded() && (round.record().recapRead || round.record().rulingReadAt == 0);
     }
 
     private static boolean wasInterrupted(PlayerRecord player, long fromAt, long toAt) {

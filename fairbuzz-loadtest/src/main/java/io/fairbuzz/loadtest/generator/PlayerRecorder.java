@@ -104,6 +104,7 @@ final class PlayerRecorder implements LinkObserver {
                     record.promptDelayUs = delayMicros;
                 }
             }
+            case ServerMessage.Recap recap -> player.getOrCreateRound(recap.question()).recapRead = true;
             case ServerMessage.Cutoff cutoff ->
                 player.getOrCreateRound(cutoff.question()).recordCutoff(cutoff.cutoffMicros());
             case ServerMessage.Receipt receipt ->

@@ -100,7 +100,7 @@ final class RoomHost {
             history.questions.add(question);
             question.round = history.questions.size();
             question.polled = host.longPolls();
-            question.mayHaveMetFault = !draws.workload().faults().isEmpty();
+
             question.scheduledAt = startAt + draws.drawQuestionMicros(history.roomIndex, question.round);
             Runnable task = () -> {
                 question.sendLagUs = RunClock.getTimeMicros() - question.scheduledAt;

@@ -25,9 +25,6 @@ public final class QuestionRecord {
     public int round;
     public long scheduledAt;
 
-    /** Whether an injected fault may have been active during the question. */
-    public boolean mayHaveMetFault;
-
     /** Whether the host waits for the ruling with a long poll. */
     public boolean polled;
 

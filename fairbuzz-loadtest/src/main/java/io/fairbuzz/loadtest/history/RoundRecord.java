@@ -14,6 +14,10 @@ public final class RoundRecord {
     public int round;
 
     public long promptReadAt;
+
+    /** Whether a {@code recap} frame brought the prompt. */
+    public boolean recapRead;
+
     public long promptDelayUs;
     public long displayedAt;
     public long elapsedUs;

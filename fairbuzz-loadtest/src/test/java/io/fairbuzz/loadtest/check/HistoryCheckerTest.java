@@ -214,6 +214,25 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"0.25, 1000000, true, true", "0.24, 5000000, false, false", "1, 999999, false, true"})
+    void onlyWidespreadAndLastingTroubleIsAServiceFault(
+            double share, long durationMicros, boolean expectedForStall, boolean expectedForReset) {
+        assertThat(ServiceFaults.includesStall(share, durationMicros)).isEqualTo(expectedForStall);
+        assertThat(ServiceFaults.includesReset(share)).isEqualTo(expectedForReset);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000, 1", "100001, 0"})
+    void proxyStallIsLinkDelayOnlyUntilTheNextWelcome(long stalledMicros, int expectedCount) {
+        fixture.getRound("a").reply = "late";
+        fixture.getRound("a").uplinkDelayUs = 450_000;
+        fixture.getPlayer("a").recordProxyStall(START_AT + 200_000, START_AT + 9_000_000);
+        fixture.getPlayer("a").endProxyStalls(START_AT + 200_000 + stalledMicros);
+        fixture.publishRuling("b", "c");
+        assertThat(checkHistory("").wrongWinnerCount).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"late, 100000, 1", "late, 100001, 0", "exceeds_round_trip, 5000000, 1"})
     void generatorLagExemptsOnlyARefusalForDelay(String reason, long lagMicros, int expectedCount) {
         fixture.getRound("a").reply = reason;

@@ -1,0 +1,71 @@
+package io.fairbuzz.simulation;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records, from the frames at the server's end of one connection, when that connection gave reason to doubt its path. */
+final class DoubtRecorder {
+    /** Less than the delay beyond a round trip after which a gateway takes a connection for silent. */
+    private static final long OVERDUE_MICROS = 200_000;
+
+    private record Interval(long startAt, long endAt) {}
+
+    private final ClientSocket client;
+    private final Simulator simulator;
+    private final List<Interval> silences = new ArrayList<>();
+    private long overdueAt = Simulator.NEVER;
+    private long lastPingId;
+    private long lastPongId;
+
+    DoubtRecorder(ClientSocket client) {
+        this.client = client;
+        simulator = client.node.cluster.simulator;
+        client.node.cluster.doubtRecorders.add(this);
+    }
+
+    void recordWrite(ServerMessage message) {
+        if (message instanceof ServerMessage.Ping ping) {
+            lastPingId = ping.id();
+            awaitReply();
+        } else if (message instanceof ServerMessage.Prompt) {
+            awaitReply();
+        }
+    }
+
+    void recordRead(ClientMessage message) {
+        endSilence();
+        if (message instanceof ClientMessage.Pong pong) {
+            lastPongId = pong.id();
+        } else if (message instanceof ClientMessage.Answer answer && lastPongId < lastPingId) {
+            client.player.getAnswer(answer.question()).arrivedBeforePong = true;
+        }
+        if (lastPongId < lastPingId) {
+            awaitReply();
+        }
+    }
+
+    void recordClose() {
+        overdueAt = Math.min(overdueAt, simulator.getTime());
+        endSilence();
+    }
+
+    /** Returns whether the connection ended, or owed an overdue reply, between {@code fromAt} and {@code toAt}. */
+    boolean hadDoubt(long fromAt, long toAt) {
+        return overdueAt <= toAt
+                || silences.stream().anyMatch(silence -> silence.startAt() <= toAt && silence.endAt() >= fromAt);
+    }
+
+    private void awaitReply() {
+        overdueAt =
+                Math.min(overdueAt, simulator.getTime() + client.player.link.kind.minRoundTripMicros + OVERDUE_MICROS);
+    }
+
+    private void endSilence() {
+        if (overdueAt <= simulator.getTime()) {
+            silences.add(new Interval(overdueAt, simulator.getTime()));
+        }
+        overdueAt = Simulator.NEVER;
+    }
+}
