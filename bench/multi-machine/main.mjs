@@ -14,6 +14,8 @@ const USAGE = `usage:
     --workers N              load workers on each generator machine (default 1)
     --rounds N               replaces the workload's number of rounds
     --kill ROUND:OFFSET_MS   kills the nodes of the last server, and restarts them 10 s later
+    --restart-after ROUND    restarts the servers one at a time, each once the status has no risk
+    --throttle-after ROUND   takes half of the last server's CPU time (needs root)
     --set KEY=VALUE          a node setting; repeatable
     --worker-option OPTION   passed to each load worker; repeatable
     --launcher PATH          the nodes' bin/fairbuzz, of another checkout or release
@@ -35,6 +37,8 @@ async function runCommand() {
       workers: { type: 'string', default: '1' },
       rounds: { type: 'string' },
       kill: { type: 'string' },
+      'restart-after': { type: 'string' },
+      'throttle-after': { type: 'string' },
       set: { type: 'string', multiple: true, default: [] },
       'worker-option': { type: 'string', multiple: true, default: [] },
       launcher: { type: 'string', default: GENERATOR_LAUNCHER },
@@ -48,6 +52,8 @@ async function runCommand() {
   if (command === 'prepare' && directory && values.workload && values.servers && values.generators) {
     if (values.kill && !/^\d+:\d+$/.test(values.kill)) throw new Error(`--kill=${values.kill} must be ROUND:OFFSET_MS`);
     const [round, offsetMs] = (values.kill ?? '').split(':').map(Number);
+    /** @type {(name: 'restart-after' | 'throttle-after') => number | null} */
+    const findRound = (name) => (values[name] ? parsePositiveInteger(name, values[name]) : null);
     await prepareRun(resolve(directory), values.workload, values.set, {
       system: values.system,
       servers: values.servers.split(','),
@@ -58,6 +64,8 @@ async function runCommand() {
       workerOptions: values['worker-option'],
       roundCount: values.rounds ? parsePositiveInteger('rounds', values.rounds) : null,
       kill: values.kill ? { round, offsetMs } : null,
+      restartRound: findRound('restart-after'),
+      throttleRound: findRound('throttle-after'),
       launcher: resolve(values.launcher),
       basePort: parsePositiveInteger('base-port', values['base-port']),
     });

@@ -3,6 +3,7 @@ import { spawnSync } from 'node:child_process';
 import { readdir, readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { computeMedian } from '../table.mjs';
+import { printRounds } from './balance.mjs';
 import { GENERATOR_LAUNCHER, listLoadOptions, readJson } from './plan.mjs';
 
 const MIN_REPORTED_RUN_MS = 3;
@@ -70,6 +71,7 @@ export async function mergeResults(plan, outputDirectory) {
   const servers = await readMedianUsage(outputDirectory, plan.servers);
   const generators = await readMedianUsage(outputDirectory, plan.generators);
   const stages = await readStageDelays(outputDirectory);
+  await printRounds(outputDirectory);
   printUsage('servers', servers);
   printUsage('generators', generators);
   for (const [stage, bounds] of Object.entries(stages))

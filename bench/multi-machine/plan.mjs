@@ -4,6 +4,7 @@ import { randomUUID } from 'node:crypto';
 import { mkdir, readFile, writeFile } from 'node:fs/promises';
 import { isIP } from 'node:net';
 import { join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { BASELINE_COMMANDS } from '../baselines.mjs';
 
 /** Every system and revision gets the load of this checkout's generator. */
@@ -21,6 +22,8 @@ const SEED_COUNT = 3;
  * @property {string[]} workerOptions
  * @property {number | null} roundCount
  * @property {{round: number, offsetMs: number} | null} kill
+ * @property {number | null} restartRound A rolling restart follows this round.
+ * @property {number | null} throttleRound The last server has half its CPU time after this round.
  * @property {string} launcher Of the nodes.
  * @property {number} basePort The barrier uses the port before it.
  * @typedef {Options & {runId: string, directory: string, workload: {rounds: number, round_interval_ms: number}}} Plan
@@ -39,6 +42,11 @@ export function listProcesses({ system, servers, processCount, basePort }) {
     const port = basePort + 2 * index;
     return { nodeId: `n${system === 'fairbuzz' ? index + 1 : port}`, host: servers[index % servers.length], port };
   });
+}
+
+/** @param {Plan} plan @param {number} startMs @param {number} round Counted from 1; it may have a fraction. */
+export function waitForRound({ workload }, startMs, round) {
+  return sleep(Math.max(0, startMs + (round - 1) * workload.round_interval_ms - Date.now()));
 }
 
 /** @param {Plan} plan @param {string} outputDirectory @returns {string[]} The options of `load worker` and `load merge`. */

@@ -4,6 +4,7 @@ import { mkdir, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { joinBarrier, serveBarrier } from './barrier.mjs';
+import { waitForRound } from './plan.mjs';
 import { startServers } from './servers.mjs';
 import { sampleThreads, subtractSamples } from './thread-usage.mjs';
 import { startWorkers } from './workers.mjs';
@@ -26,6 +27,7 @@ const JOIN_SETTLING_MS = 4000;
  * @property {() => Promise<number>} [joinPlayers] Returns the least time until round 1, in ms.
  * @property {(prefix: string) => Promise<void>} [saveMetrics]
  * @property {(startMs: number) => Promise<void>} playRounds
+ * @property {() => Promise<void>} [restartServers]
  * @property {() => Promise<boolean>} [checkHistory] Returns whether the check passed.
  * @property {() => Promise<boolean>} [stopServers] Returns whether all were still running.
  */
@@ -68,8 +70,21 @@ export async function runHost(plan, run) {
   await endPhase('leaders elected');
   const leadMs = await endPhase('joined', await role.joinPlayers?.());
   const startMs = await waitForMachines(Date.now() + JOIN_SETTLING_MS + leadMs);
+  console.log(`Round 1 starts at ${((startMs - firstMs) / 1000).toFixed(1)} s`);
   await role.saveMetrics?.('initial-metrics');
-  const [usage] = await Promise.all([measureUsage(plan, startMs, role), role.playRounds(startMs)]);
+  async function restartServersInTurn() {
+    if (!plan.restartRound) return;
+    await waitForRound(plan, startMs, plan.restartRound + 0.25);
+    for (const server of plan.servers) {
+      if (server === run.host) await role.restartServers?.();
+      await endPhase(`restarted ${server}`);
+    }
+  }
+  const [usage] = await Promise.all([
+    measureUsage(plan, startMs, role),
+    role.playRounds(startMs),
+    restartServersInTurn(),
+  ]);
   await writeFile(join(run.outputDirectory, `usage-${run.host}.json`), JSON.stringify(usage));
   await endPhase('played');
   await role.saveMetrics?.('metrics');

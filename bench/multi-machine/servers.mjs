@@ -6,12 +6,16 @@ import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
 import { buildBaselineCommand } from '../baselines.mjs';
-import { listProcesses, readJson } from './plan.mjs';
+import { startCpuThrottle } from './cpu-throttle.mjs';
+import { listProcesses, readJson, waitForRound } from './plan.mjs';
 import { startProcess } from './processes.mjs';
 
 /** A killed server returns, because the history check reads every replica. */
 const RESTART_DELAY_MS = 10_000;
 const START_TIMEOUT_MS = 120_000;
+
+/** The status is read this long before each round, which is before its idle CPU time is measured. */
+const STATUS_LEAD_MS = 2500;
 
 /**
  * @typedef {import('./plan.mjs').Plan} Plan
@@ -73,8 +77,11 @@ export async function startServers(plan, { host, outputDirectory, dataDirectory 
   const startProcesses = () =>
     commands.map(([nodeId, command]) => startProcess(command, join(outputDirectory, `${nodeId}.log`)));
   let servers = startProcesses();
+  /** @type {typeof servers} */
+  let throttlers = [];
   const killProcesses = () => servers.forEach(({ child }) => child.kill('SIGKILL'));
-  const hasFailed = () => servers.some(({ child }) => child.exitCode !== null || child.signalCode !== null);
+  const hasFailed = () =>
+    [...servers, ...throttlers].some(({ child }) => child.exitCode !== null || child.signalCode !== null);
 
   /** @param {string} nodeId @param {string} path @param {(body: string) => boolean} isExpected */
   async function waitForResponse(nodeId, path, isExpected) {
@@ -85,7 +92,26 @@ export async function startServers(plan, { host, outputDirectory, dataDirectory 
     }
   }
 
-  for (const [nodeId] of commands) await waitForResponse(nodeId, '/readyz', () => true);
+  async function replaceProcesses() {
+    // The new process counts from 0.
+    await rm(join(outputDirectory, `initial-metrics-${firstNodeId}.txt`), { force: true });
+    servers = startProcesses();
+  }
+
+  async function waitUntilReady() {
+    for (const [nodeId] of commands) await waitForResponse(nodeId, '/readyz', () => true);
+  }
+
+  /** @param {number} startMs */
+  async function saveStatuses(startMs) {
+    for (let round = 1; round <= plan.workload.rounds; round++) {
+      await waitForRound(plan, startMs - STATUS_LEAD_MS, round);
+      const status = await readPath(plan, firstNodeId, '/v1/cluster');
+      if (status !== null) await writeFile(join(outputDirectory, `status-${round}.json`), status);
+    }
+  }
+
+  await waitUntilReady();
   return {
     listProcessIds: () => servers.map(({ child }) => Number(child.pid)),
     async waitForLeaders() {
@@ -99,13 +125,24 @@ export async function startServers(plan, { host, outputDirectory, dataDirectory 
       if (metrics !== null) await writeFile(join(outputDirectory, `${prefix}-${firstNodeId}.txt`), metrics);
     },
     async playRounds(startMs) {
-      if (!plan.kill || host !== plan.servers.at(-1)) return;
-      await sleep(startMs + (plan.kill.round - 1) * plan.workload.round_interval_ms + plan.kill.offsetMs - Date.now());
+      if (plan.system === 'fairbuzz' && host === plan.servers[0]) await saveStatuses(startMs);
+      if (host !== plan.servers.at(-1)) return;
+      if (plan.throttleRound) {
+        await waitForRound(plan, startMs, plan.throttleRound + 0.5);
+        throttlers = startCpuThrottle(join(outputDirectory, 'throttle.log'));
+      }
+      if (!plan.kill) return;
+      await waitForRound(plan, startMs + plan.kill.offsetMs, plan.kill.round);
       killProcesses();
-      // The new process counts from 0.
-      await rm(join(outputDirectory, `initial-metrics-${firstNodeId}.txt`), { force: true });
       await sleep(RESTART_DELAY_MS);
-      servers = startProcesses();
+      await replaceProcesses();
+    },
+    async restartServers() {
+      servers.forEach(({ child }) => child.kill('SIGTERM'));
+      await Promise.all(servers.map(({ exited }) => exited));
+      await replaceProcesses();
+      await waitUntilReady();
+      await waitForResponse(firstNodeId, '/v1/cluster', (body) => JSON.parse(body).risks.length === 0);
     },
     async stopServers() {
       const hasPassed = !hasFailed();
