@@ -112,6 +112,15 @@ final class RawWebSocket implements AutoCloseable {
         assertThat(input.read()).isEqualTo(-1);
     }
 
+    void shutDownOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
+    void resetConnection() throws IOException {
+        socket.setSoLinger(true, 0);
+        socket.close();
+    }
+
     @Override
     public void close() throws IOException {
         socket.close();
