@@ -6,7 +6,6 @@ import io.fairbuzz.core.host.HostQueries;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.server.cluster.ClusterView;
-import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.time.Duration;
@@ -131,10 +130,12 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
 
         void tryAllReplicas() {
             Set<String> nodeIds = new LinkedHashSet<>();
-            ReplicatedLog localLog = host.findLog(shard);
-            if (localLog != null) {
-                Optional.ofNullable(
-                                HostQueries.needsPrimary(request) ? localLog.getLeader() : transport.getLocalNodeId())
+            HostedReplica local = host.findReplica(shard);
+            if (local != null) {
+                // A follower learns of a commit only with the next heartbeat, and a read would end its deferral.
+                boolean prefersLeader =
+                        HostQueries.needsPrimary(request) || request.waitMillis() > 0 || local.hasDeferredEntries();
+                Optional.ofNullable(prefersLeader ? local.getLog().getLeader() : transport.getLocalNodeId())
                         .ifPresent(nodeIds::add);
             }
             Optional.ofNullable(responsiveNodes.get(shard)).ifPresent(nodeIds::add);
