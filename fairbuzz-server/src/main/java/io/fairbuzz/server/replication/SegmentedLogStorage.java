@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import io.fairbuzz.protocol.files.DurableFiles;
+import io.fairbuzz.server.metrics.LogSyncMeter;
 import io.fairbuzz.server.storage.Directories;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -55,9 +56,7 @@ final class SegmentedLogStorage implements LogStorage {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         this.onFatalError = onFatalError;
-        syncTimer = Timer.builder("fairbuzz.replication.log.sync")
-                .description("Time to write and fsync one batch of log entries")
-                .register(meters);
+        syncTimer = LogSyncMeter.registerTimer(meters);
     }
 
     @Override
