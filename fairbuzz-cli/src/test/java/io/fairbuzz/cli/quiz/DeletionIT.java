@@ -3,6 +3,7 @@ package io.fairbuzz.cli.quiz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.host.FeedEvent;
 import io.fairbuzz.protocol.host.QuestionBody;
 import io.fairbuzz.protocol.host.RoomRequest;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,34 @@ class DeletionIT extends QuizFixture {
                 .filteredOn(event -> event.roomId().equals(storedRoomId))
                 .extracting(FeedEvent::type)
                 .containsExactly("erased", "erased", "room_closed", "room_deleted");
+    }
+
+    @Test
+    void anInstalledSnapshotIsErasedAndTheGaugeIsPositiveUntilThen() throws Exception {
+        String storedRoomId = roomId;
+        String storedMarker = playQuestion();
+        // This erasure truncates the logs, so that an empty replica has to install a snapshot.
+        createRoom();
+        String loggedMarker = playQuestion();
+        host.deleteRoom(roomId).get();
+        waitUntilErased(loggedMarker);
+        cluster.killNode("n3");
+        Directories.deleteRecursively(Path.of(manifest.nodes().getLast().dataDir()));
+        cluster.restartNode("n3");
+        cluster.waitUntilReady("n3");
+        assertThat(findFiles(storedMarker)).anyMatch(file -> file.contains("/n3/") && file.contains("/snapshots/"));
+
+        host.deleteRoom(storedRoomId).get();
+        assertGone(storedRoomId);
+        Polling.waitUntil(
+                () -> IntStream.range(0, 3).allMatch(this::isGaugeZero), "no pending erasure", Duration.ofSeconds(60));
+        assertThat(findFiles(storedMarker)).isEmpty();
+    }
+
+    private boolean isGaugeZero(int nodeIndex) {
+        return new String(
+                        host.sendOnce(nodeIndex, "GET", "/metrics", null).join().body(), UTF_8)
+                .contains("\nfairbuzz_erasure_pending_replicas 0");
     }
 
     @Test

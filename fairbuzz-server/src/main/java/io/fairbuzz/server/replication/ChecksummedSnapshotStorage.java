@@ -2,8 +2,10 @@ package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ final class ChecksummedSnapshotStorage extends LocalSnapshotStorage {
 
     private final RaftOptions options;
     private final BiConsumer<String, Throwable> onFatalError;
+
+    /** The latest copy of another node's snapshot, until its reader is closed. Guarded by this object. */
+    private @Nullable SnapshotCopier copier;
 
     ChecksummedSnapshotStorage(Path directory, RaftOptions options, BiConsumer<String, Throwable> onFatalError)
             throws IOException {
@@ -51,7 +57,31 @@ final class ChecksummedSnapshotStorage extends LocalSnapshotStorage {
     }
 
     @Override
+    public synchronized @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions copierOptions) {
+        closeInstalledReader();
+        copier = super.startToCopyFrom(uri, copierOptions);
+        return copier;
+    }
+
+    /**
+     * SOFAJRaft 1.4.1 closes a copy's reader only if the copy failed, and never deletes a snapshot with an open reader. It
+     * starts no further copy or snapshot before it has loaded the installed one.
+     */
+    private synchronized void closeInstalledReader() {
+        SnapshotReader reader = copier == null ? null : copier.getReader();
+        if (reader != null) {
+            copier = null;
+            try {
+                reader.shutdown();
+            } catch (IllegalStateException _) {
+                // The library has closed it, because the installation was cancelled after the copy.
+            }
+        }
+    }
+
+    @Override
     public @Nullable SnapshotWriter create(boolean fromEmpty) {
+        closeInstalledReader();
         // Prepares the directory. The library's writer holds no resource.
         if (super.create(fromEmpty) == null) {
             return null;
@@ -99,9 +129,14 @@ final class ChecksummedSnapshotStorage extends LocalSnapshotStorage {
         }
     }
 
-    private static @Nullable Path findLatestSnapshot(Path directory) throws IOException {
-        return Directories.listFiles(Files.createDirectories(directory)).stream()
+    static List<Path> listSnapshots(Path directory) throws IOException {
+        return Directories.listFiles(directory).stream()
                 .filter(path -> path.getFileName().toString().startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX))
+                .toList();
+    }
+
+    private static @Nullable Path findLatestSnapshot(Path directory) throws IOException {
+        return listSnapshots(Files.createDirectories(directory)).stream()
                 .max(Comparator.comparingLong(ChecksummedSnapshotStorage::parseLogIndex))
                 .orElse(null);
     }

@@ -31,6 +31,11 @@ public record ReplicaDirectory(Path path) {
         return path.resolve("snapshots");
     }
 
+    /** Returns the latest snapshot, and any earlier one that another node is still copying. */
+    public List<Path> listSnapshots() throws IOException {
+        return ChecksummedSnapshotStorage.listSnapshots(getSnapshotDirectory());
+    }
+
     Path getVoteFile() {
         return path.resolve("vote-v2");
     }

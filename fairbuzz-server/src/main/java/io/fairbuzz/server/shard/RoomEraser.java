@@ -8,12 +8,16 @@ import io.fairbuzz.core.primary.ShardReplica;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -30,6 +34,7 @@ public final class RoomEraser implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RoomEraser.class);
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMinutes(1);
     private static final long STEP_TIMEOUT_MINUTES = 5;
+    private static final long VIEW_TIMEOUT_SECONDS = 10;
     private static final int MAX_ROOMS_PER_PASS = 50_000;
 
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
@@ -42,7 +47,8 @@ public final class RoomEraser implements AutoCloseable {
     /** By shard, the {@link System#nanoTime} before which no further pass starts. */
     private final Map<Integer, Long> nextPassTimes = new HashMap<>();
 
-    private volatile int pendingReplicaCount;
+    /** By shard, the snapshots that the last pass replaced. One stays on disk while another node copies it. */
+    private final Map<Integer, List<Path>> replacedSnapshots = new ConcurrentHashMap<>();
 
     /** A pass rewrites files, so each replica starts at most one in each {@code interval}. */
     public RoomEraser(
@@ -51,8 +57,8 @@ public final class RoomEraser implements AutoCloseable {
         this.cluster = cluster;
         this.client = client;
         this.interval = interval;
-        Gauge.builder("fairbuzz.erasure.pending.replicas", () -> pendingReplicaCount)
-                .description("Replicas on this node whose files still hold data of a deleted room")
+        Gauge.builder("fairbuzz.erasure.pending.replicas", this::countPendingReplicas)
+                .description("Replicas on this node whose files may still hold data of a deleted room")
                 .register(registry);
         long pollMillis = Math.min(interval.toMillis(), MAX_POLL_INTERVAL.toMillis());
         executor.scheduleWithFixedDelay(this::pollReplicas, pollMillis, pollMillis, TimeUnit.MILLISECONDS);
@@ -63,36 +69,44 @@ public final class RoomEraser implements AutoCloseable {
         executor.shutdownNow();
     }
 
+    private long countPendingReplicas() {
+        return cluster.getShardIds().stream().filter(this::isPending).count();
+    }
+
+    /** A recovering replica may not have applied a deletion yet. */
+    private boolean isPending(int shard) {
+        HostedReplica hosted = host.findReplica(shard);
+        return hosted != null
+                && (hosted.getLog().isRecovering()
+                        || !hosted.archive.getRooms().listPendingErasures(1).isEmpty()
+                        || replacedSnapshots.getOrDefault(shard, List.of()).stream()
+                                .anyMatch(Files::exists));
+    }
+
     private void pollReplicas() {
-        int count = 0;
         for (int shard : cluster.getShardIds()) {
             try {
                 HostedReplica hosted = host.findReplica(shard);
-                if (hosted != null && !eraseIfDue(shard, hosted)) {
-                    count++;
+                if (hosted != null) {
+                    eraseIfDue(shard, hosted);
                 }
             } catch (InterruptedException exception) {
                 Thread.currentThread().interrupt();
                 return;
-            } catch (ExecutionException | TimeoutException | RuntimeException exception) {
-                count++;
+            } catch (ExecutionException | TimeoutException | IOException | RuntimeException exception) {
                 LOGGER.warn(
                         "The erasure of deleted rooms in shard {} will be retried: {}", shard, exception.toString());
             }
         }
-        pendingReplicaCount = count;
     }
 
-    /** Returns false if rooms remain that were deleted before this call. */
-    private boolean eraseIfDue(int shard, HostedReplica hosted)
-            throws InterruptedException, ExecutionException, TimeoutException {
-        if (hosted.archive.getRooms().listPendingErasures(1).isEmpty()) {
-            return true;
-        }
+    private void eraseIfDue(int shard, HostedReplica hosted)
+            throws InterruptedException, ExecutionException, TimeoutException, IOException {
         long startedAt = System.nanoTime();
         if (startedAt - nextPassTimes.getOrDefault(shard, startedAt) < 0
-                || hosted.getLog().isRecovering()) {
-            return false;
+                || hosted.getLog().isRecovering()
+                || hosted.archive.getRooms().listPendingErasures(1).isEmpty()) {
+            return;
         }
         int roomCount;
         do {
@@ -100,12 +114,11 @@ public final class RoomEraser implements AutoCloseable {
             LOGGER.info("Erased {} deleted rooms from shard {}", roomCount, shard);
         } while (roomCount == MAX_ROOMS_PER_PASS);
         nextPassTimes.put(shard, startedAt + interval.toNanos());
-        return true;
     }
 
     /** Returns the number of erased rooms. */
     private int runPass(int shard, HostedReplica hosted)
-            throws InterruptedException, ExecutionException, TimeoutException {
+            throws InterruptedException, ExecutionException, TimeoutException, IOException {
         RoomStore rooms = hosted.archive.getRooms();
         ShardReplica replica = awaitResult(CompletableFuture.supplyAsync(hosted::getReplica, hosted.thread));
         List<String> roomIds = rooms.listPendingErasures(MAX_ROOMS_PER_PASS);
@@ -117,9 +130,12 @@ public final class RoomEraser implements AutoCloseable {
         List<KeyRange> ranges = new ArrayList<>(RoomStore.listDataRanges(roomIds));
         ranges.forEach(hosted.store::deleteRange);
         ranges.add(RoomStore.getSharedDataRange());
+        // A compaction keeps every value that an open view, such as that of a backup, can read.
+        hosted.store.awaitOpenViews().get(VIEW_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         if (!hosted.store.compactRanges(ranges)) {
             throw new IllegalStateException("the store was closed or replaced during its compaction");
         }
+        replacedSnapshots.put(shard, host.getRaftDirectory(shard).listSnapshots());
         takeSnapshot(shard, hosted);
 
         for (String roomId : roomIds) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fairbuzz.server.FatalError;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.memory.MemoryLimits;
+import io.fairbuzz.server.replication.ReplicaDirectory;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.storage.Directories;
@@ -118,6 +119,10 @@ public final class ShardHost implements AutoCloseable {
     public Activity getActivity(int shard) {
         HostedReplica hosted = replicas.get(shard);
         return hosted == null ? new Activity(0, 0) : hosted.getActivity();
+    }
+
+    ReplicaDirectory getRaftDirectory(int shard) {
+        return new ReplicaDirectory(directory.resolve(getGroupId(shard), "raft"));
     }
 
     @Nullable

@@ -14,12 +14,17 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -40,6 +45,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -101,7 +107,62 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         boolean visitEntry(RocksIterator iterator) throws RocksDBException;
     }
 
+    /** The contents at one moment, for one thread at a time. Its own writes stay in memory. Reads throw once it is closed. */
+    public final class View implements KeyValueStore, AutoCloseable {
+        private final NavigableMap<byte[], byte[]> writes = new TreeMap<>(deferredWrites);
+        private final Snapshot snapshot = database.getSnapshot();
+        private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+        private View() {}
+
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return getValue(writes, key, () -> {
+                try (ReadOptions options = createReadOptions()) {
+                    return database.get(options, key);
+                }
+            });
+        }
+
+        @Override
+        public void put(byte[] key, byte[] value) {
+            writes.put(key, value);
+        }
+
+        @Override
+        public void delete(byte[] key) {
+            put(key, DELETED);
+        }
+
+        @Override
+        public void scan(KeyRange range, Predicate<StoredValue> visitor) {
+            scanValues(writes, this::createReadOptions, range, visitor);
+        }
+
+        /** {@link #loadCheckpoint} and closing the store also close its views. */
+        @Override
+        public void close() {
+            lifecycleLock.readLock().lock();
+            try {
+                if (openViews.remove(this)) {
+                    database.releaseSnapshot(snapshot);
+                    closed.complete(null);
+                }
+            } finally {
+                lifecycleLock.readLock().unlock();
+            }
+        }
+
+        private ReadOptions createReadOptions() {
+            if (!openViews.contains(this)) {
+                throw new IllegalStateException("the view of the store in " + directory + " is closed");
+            }
+            return new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+        }
+    }
+
     private final Path directory;
+    private final Set<View> openViews = ConcurrentHashMap.newKeySet();
 
     /** Held for reading during each use of {@link #database}, and for writing to replace or close it. */
     private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
@@ -133,6 +194,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         lifecycleLock.writeLock().lock();
         try {
             compaction.setCanceled(false);
+            openViews.forEach(View::close);
             database.close();
             deferredWrites.clear();
             database = createDatabase(directory, checkpointFiles);
@@ -176,11 +238,30 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         return deferredWrites.isEmpty();
     }
 
+    /** For the writing thread. It does not access the disk. */
+    public View openView() {
+        return runOperation(() -> {
+            View view = new View();
+            openViews.add(view);
+            return view;
+        });
+    }
+
+    /** Completes once the views that are open now have been closed. */
+    public CompletableFuture<Void> awaitOpenViews() {
+        return CompletableFuture.allOf(
+                openViews.stream().map(view -> view.closed).toArray(CompletableFuture[]::new));
+    }
+
     @Override
     public byte @Nullable [] get(byte[] key) {
-        byte[] deferred = deferredWrites.get(key);
+        return getValue(deferredWrites, key, () -> database.get(key));
+    }
+
+    private byte @Nullable [] getValue(Map<byte[], byte[]> writes, byte[] key, Operation<byte[]> readDatabase) {
+        byte[] deferred = writes.get(key);
         if (deferred == null) {
-            return runOperation(() -> database.get(key));
+            return runOperation(readDatabase);
         }
         return deferred == DELETED ? null : deferred;
     }
@@ -213,13 +294,21 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
 
     @Override
     public void scan(KeyRange range, Predicate<StoredValue> visitor) {
+        scanValues(deferredWrites, ReadOptions::new, range, visitor);
+    }
+
+    private void scanValues(
+            NavigableMap<byte[], byte[]> writes,
+            Supplier<ReadOptions> createOptions,
+            KeyRange range,
+            Predicate<StoredValue> visitor) {
         // Copied before the iterator is created, so that a write which moves to the database meanwhile is in one of
         // them.
         TreeMap<byte[], byte[]> pending = new TreeMap<>(Arrays::compareUnsigned);
-        deferredWrites.subMap(range.start(), range.end()).forEach(pending::put);
+        writes.subMap(range.start(), range.end()).forEach(pending::put);
         Predicate<Map.Entry<byte[], byte[]>> visitEntry =
                 entry -> entry.getValue() == DELETED || visitor.test(new StoredValue(entry.getKey(), entry.getValue()));
-        boolean reachedEnd = iterateRange(range, iterator -> {
+        boolean reachedEnd = iterateRange(range, createOptions, iterator -> {
             byte[] key = iterator.key();
             pending.putIfAbsent(key, iterator.value());
             while (!pending.isEmpty() && Arrays.compareUnsigned(pending.firstKey(), key) <= 0) {
@@ -235,7 +324,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     /** Deletes the keys in {@code range} that were written before {@link #unfreezeDatabase} last returned true. For any thread. */
     public void deleteRange(KeyRange range) {
         // Range tombstones would slow every read until they are compacted.
-        iterateRange(range, iterator -> {
+        iterateRange(range, ReadOptions::new, iterator -> {
             database.delete(WITHOUT_LOG, iterator.key());
             return true;
         });
@@ -269,6 +358,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         compaction.setCanceled(true);
         lifecycleLock.writeLock().lock();
         try {
+            openViews.forEach(View::close);
             database.close();
         } finally {
             lifecycleLock.writeLock().unlock();
@@ -276,10 +366,10 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     }
 
     /** Returns false if {@code visitor} ended the iteration. */
-    private boolean iterateRange(KeyRange range, EntryVisitor visitor) {
+    private boolean iterateRange(KeyRange range, Supplier<ReadOptions> createOptions, EntryVisitor visitor) {
         return runOperation(() -> {
             try (Slice end = new Slice(range.end());
-                    ReadOptions options = new ReadOptions().setIterateUpperBound(end);
+                    ReadOptions options = createOptions.get().setIterateUpperBound(end);
                     RocksIterator iterator = database.newIterator(options)) {
                 for (iterator.seek(range.start()); iterator.isValid(); iterator.next()) {
                     if (!visitor.visitEntry(iterator)) {

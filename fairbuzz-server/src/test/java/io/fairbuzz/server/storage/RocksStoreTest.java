@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.archive.KeyRange;
+import io.fairbuzz.core.archive.KeyValueStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -61,6 +62,33 @@ class RocksStoreTest {
     }
 
     @Test
+    void aViewKeepsItsContentsUntilItOrTheStoreIsReplaced() throws IOException {
+        try (var store = new RocksStore(directory.resolve("store"))) {
+            store.put(toBytes(1), toBytes(10));
+            store.put(toBytes(2), toBytes(20));
+            store.freezeDatabase();
+            store.delete(toBytes(2));
+            store.put(toBytes(3), toBytes(30));
+            RocksStore.View view = store.openView();
+            store.unfreezeDatabase(9);
+            store.put(toBytes(1), toBytes(11));
+            store.delete(toBytes(3));
+            view.put(toBytes(4), toBytes(40));
+
+            assertThat(scanValues(view)).containsExactly(10, 30, 40);
+            assertThat(view.get(toBytes(1))).containsExactly(10);
+            assertThat(scanValues(store)).containsExactly(11);
+
+            var viewsClosed = store.awaitOpenViews();
+            assertThat(viewsClosed).isNotDone();
+            store.loadCheckpoint(List.of());
+            assertThat(viewsClosed).isDone();
+            assertThatThrownBy(() -> scanValues(view)).hasMessageContaining("is closed");
+            view.close();
+        }
+    }
+
+    @Test
     void anErasedKeyLeavesTheTableFilesAndTheManifest() throws IOException {
         String erasedKey = "zq7Xw2Lk9Vb4";
         Path storeDirectory = directory.resolve("store");
@@ -92,7 +120,7 @@ class RocksStoreTest {
         return matches;
     }
 
-    static List<Integer> scanValues(RocksStore store) {
+    static List<Integer> scanValues(KeyValueStore store) {
         var values = new ArrayList<Integer>();
         var range = new KeyRange(toBytes(0), toBytes(255));
         for (var page = store.listValues(range, 2);
