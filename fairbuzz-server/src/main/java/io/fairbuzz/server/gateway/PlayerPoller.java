@@ -23,10 +23,12 @@ final class PlayerPoller implements EpollIoHandle {
     /** With fewer sockets, all input wakes the loop. */
     static final int MIN_BATCHING_SOCKET_COUNT = 256;
 
-    /** With more awaited responses, the loop polls at {@link #BURST_POLL_INTERVAL_MICROS} instead. */
+    /** With more awaited responses, the loop polls at an interval instead, which grows with their count. */
     static final int MAX_WAKING_SOCKET_COUNT = 64;
 
     static final long BURST_POLL_INTERVAL_MICROS = 3_000;
+    private static final long MAX_BURST_POLL_INTERVAL_MICROS = 8_000;
+    private static final long POLL_MICROS_PER_AWAITED_RESPONSE = 6;
     static final long IDLE_POLL_INTERVAL_MICROS = 25_000;
 
     private static final int EVENT_BYTES = Native.sizeofEpollEvent();
@@ -100,7 +102,10 @@ final class PlayerPoller implements EpollIoHandle {
             return Long.MAX_VALUE;
         }
         if (awaitedCount > MAX_WAKING_SOCKET_COUNT) {
-            return BURST_POLL_INTERVAL_MICROS;
+            return Math.clamp(
+                    awaitedCount * POLL_MICROS_PER_AWAITED_RESPONSE,
+                    BURST_POLL_INTERVAL_MICROS,
+                    MAX_BURST_POLL_INTERVAL_MICROS);
         }
         for (int descriptor = -1; wakingCount < awaitedCount; ) {
             descriptor = awaitedSockets.nextSetBit(descriptor + 1);
