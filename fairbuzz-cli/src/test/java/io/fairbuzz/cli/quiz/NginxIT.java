@@ -115,6 +115,17 @@ class NginxIT extends QuizFixture {
         }
     }
 
+    @Test
+    void passesAHandshakeForAPausedNodeToAnotherNode() throws Exception {
+        signalFirstNode("STOP");
+        try {
+            joinThroughProxy(host.createTokens(roomId, List.of("a")).get().getFirst(), "/n1");
+            assertThat(host.getRoom(roomId).get().playerCount()).isEqualTo(1);
+        } finally {
+            signalFirstNode("CONT");
+        }
+    }
+
     private void signalFirstNode(String signal) throws Exception {
         String command = "kill -" + signal + " " + manifest.nodes().getFirst().pid();
         assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
