@@ -31,6 +31,7 @@ final class GatewaySocket implements PlayerConnection {
     private final Queue<LongConsumer> unreadFrames = new ArrayDeque<>();
 
     private PlayerSession session;
+    private long openedAt;
     private boolean welcomed;
     private long moveSentAt = Simulator.NEVER;
 
@@ -42,7 +43,10 @@ final class GatewaySocket implements PlayerConnection {
     }
 
     void receiveUpgrade() {
-        enqueueFrame(_ -> loop.thread.emitOutput(client::deliverOpen));
+        enqueueFrame(_ -> {
+            openedAt = loop.thread.readClock();
+            loop.thread.emitOutput(client::deliverOpen);
+        });
     }
 
     void receiveMessage(ClientMessage message) {
@@ -90,6 +94,11 @@ final class GatewaySocket implements PlayerConnection {
         while (!unreadFrames.isEmpty()) {
             unreadFrames.remove().accept(drainedAt);
         }
+    }
+
+    @Override
+    public long getAgeMicros() {
+        return loop.thread.readClock() - openedAt;
     }
 
     @Override

@@ -10,7 +10,7 @@ public enum DisconnectReason {
     IDLE_TIMEOUT,
     /** A newer session holds the seat (4003). */
     SESSION_REPLACED,
-    /** This is the oldest of more than 3 connections of one session (4002). */
+    /** This is the oldest of more than 12 connections of one session (4002). */
     TOO_MANY_CONNECTIONS,
     /** Too many distinct answers await a reply (4004). */
     TOO_MANY_ANSWERS,
@@ -27,5 +27,7 @@ public enum DisconnectReason {
     /** The host has removed the player (4001). */
     REMOVED,
     /** The host has closed the room (4001). */
-    ROOM_CLOSED
+    ROOM_CLOSED,
+    /** The connection was opened before the session that holds the seat, so its client may have ended (4002). */
+    STALE_JOIN
 }

@@ -17,6 +17,7 @@ public sealed interface GatewayMessage extends Encodable {
      *
      * @param welcomed whether this repeats a completed join, which must not displace another session
      * @param lastRuling the last question whose ruling the connection has received, or 0
+     * @param connectionAgeMicros the time since the WebSocket handshake, or {@link Durations#UNKNOWN}
      */
     record Join(
             int handle,
@@ -24,12 +25,41 @@ public sealed interface GatewayMessage extends Encodable {
             boolean welcomed,
             boolean away,
             int lastRuling,
-            long tokenLifetimeMicros)
+            long tokenLifetimeMicros,
+            long connectionAgeMicros)
             implements GatewayMessage {
+        /** The first version that has {@code connectionAgeMicros}. */
+        public static final int AGE_PROTOCOL_VERSION = 3;
+
+        public Join(
+                int handle,
+                SessionIdentity identity,
+                boolean welcomed,
+                boolean away,
+                int lastRuling,
+                long tokenLifetimeMicros) {
+            this(handle, identity, welcomed, away, lastRuling, tokenLifetimeMicros, Durations.UNKNOWN);
+        }
+
+        static Join read(BinaryReader reader, long connectionAgeMicros) {
+            return new Join(
+                    reader.readInt(),
+                    SessionIdentity.read(reader),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    reader.readInt(),
+                    reader.readLong(),
+                    connectionAgeMicros);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(1)
-                    .writeNumber(handle)
+            if (connectionAgeMicros == Durations.UNKNOWN) {
+                writer.writeByte(1);
+            } else {
+                writer.writeByte(25).writeNumber(connectionAgeMicros);
+            }
+            writer.writeNumber(handle)
                     .writeValue(identity)
                     .writeBoolean(welcomed)
                     .writeBoolean(away)
@@ -117,14 +147,7 @@ public sealed interface GatewayMessage extends Encodable {
 
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
-            case 1 ->
-                new Join(
-                        reader.readInt(),
-                        SessionIdentity.read(reader),
-                        reader.readBoolean(),
-                        reader.readBoolean(),
-                        reader.readInt(),
-                        reader.readLong());
+            case 1 -> Join.read(reader, Durations.UNKNOWN);
             case 2 ->
                 new SubmitAnswer(
                         reader.readInt(),
@@ -141,6 +164,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 6 -> new Detach(reader.readInt(), reader.readBoolean());
             case 20 -> new ReportTokenExpiry(reader.readInt());
             case 21 -> new ReportSessionEnd(reader.readInt(), reader.readLong());
+            case 25 -> Join.read(reader, reader.readLong());
             default -> throw reader.createTagError(GatewayMessage.class);
         };
     }

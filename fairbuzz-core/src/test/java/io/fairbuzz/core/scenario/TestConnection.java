@@ -27,9 +27,11 @@ final class TestConnection implements PlayerConnection {
     SharedRuling ruling;
 
     private final ShardFixture fixture;
+    private final long openedAt;
 
     TestConnection(ShardFixture fixture) {
         this.fixture = fixture;
+        this.openedAt = fixture.now;
     }
 
     void sendAnswer(long reactionMillis) {
@@ -39,6 +41,11 @@ final class TestConnection implements PlayerConnection {
     void sendAnswer(SharedPrompt firstPrompt, long reactionMillis) {
         session.onAnswer(
                 firstPrompt.question(), firstPrompt.stamp(), reactionMillis * 1000, null, fixture.now, fixture.now);
+    }
+
+    @Override
+    public long getAgeMicros() {
+        return fixture.now - openedAt;
     }
 
     @Override
