@@ -14,8 +14,9 @@ import { readClock, sleep, waitUntil } from './time.js';
  */
 
 const runProgram = promisify(execFile);
-/** Fewer silent connections among responsive ones are outages of those players' own links, which no promise covers. */
-const MIN_STALLED_CONNECTION_COUNT = 4;
+// A stall or reset is a service fault if it hits a quarter of a node's connections. Anything less is link delay.
+const MIN_STALLED_CONNECTION_COUNT = 2;
+const MIN_STALL_MS = 1000;
 const BUSY_PROCESS_COUNT = 16;
 const DRAIN_TIMEOUT_MS = 120_000;
 
@@ -60,7 +61,7 @@ async function fillShardLog(host) {
 function selectPlayerSockets({ cluster, network, random }, percent) {
   return cluster.manifest.nodes.flatMap(({ node_id }) => {
     const sockets = [...network.playerSockets].filter(({ nodeId }) => nodeId === node_id);
-    const socketCount = Math.max(MIN_STALLED_CONNECTION_COUNT, (sockets.length * percent) / 100);
+    const socketCount = Math.max(MIN_STALLED_CONNECTION_COUNT, Math.ceil((sockets.length * percent) / 100));
     return random.deriveStream(node_id).shuffleItems(sockets).slice(0, socketCount);
   });
 }
@@ -108,7 +109,7 @@ export const FAULT_ACTIONS = {
   overload: overloadNodes,
   async stall_clients(fault) {
     selectPlayerSockets(fault, fault.random.drawItem([25, 50, 100])).forEach((socket) => socket.stallConnection());
-    await sleep(fault.durationMs);
+    await sleep(Math.max(MIN_STALL_MS, fault.durationMs));
   },
   async reset_clients(fault) {
     selectPlayerSockets(fault, fault.random.drawItem([25, 50, 100])).forEach((socket) => socket.resetConnection());
