@@ -8,10 +8,19 @@ const ANSWER_FRAME_TIMEOUT_MS = 500;
 /** The frames that follow a welcome arrive within this time. */
 const REPLAY_TIMEOUT_MS = 2000;
 const JOIN_TIMEOUT_MS = 10_000;
+/** These faults separate no gateway from its primary. */
+const CLIENT_SIDE_ACTIONS = ['stall_clients', 'reset_clients', 'client_partition', 'proxy_pause', 'proxy_kill'];
+
+/** A gateway that has lost the primary sends no frames. @param {Model} model @param {number} dueAt */
+function mayHaveLostPrimary(model, dueAt) {
+  return model.faults.some(
+    ({ action, startAt, at }) => !CLIENT_SIDE_ACTIONS.includes(action) && startAt < dueAt && dueAt < at,
+  );
+}
 
 /**
  * Expects a frame within a timeout after each frame for which `getTimeoutMs` returns one, unless the node was paused,
- * killed or cut off from its players. Returns the longest wait as evidence.
+ * killed, or cut off from its players or the primary. Returns the longest wait as evidence.
  * @param {Model} model @param {Expect} expect
  * @param {(event: import('../history.js').FrameEvent, nextMs?: number) => number | undefined} getTimeoutMs
  */
@@ -27,6 +36,7 @@ function expectTimelyFrames(model, expect, getTimeoutMs) {
       while (frames[nextIndex]?.kind === 'sent') nextIndex++;
       const endAt = (frames[nextIndex] ?? close ?? event).at;
       if (timeoutMs === undefined || model.hasOutage(nodeId, event.at, endAt)) continue;
+      if (endAt > event.at + timeoutMs && mayHaveLostPrimary(model, event.at + timeoutMs)) continue;
       const rawWaitMs = endAt - event.at;
       let waitMs = Math.round(
         rawWaitMs - (rawWaitMs > maxWaitMs || rawWaitMs > timeoutMs ? model.getCheckerLagMs(event.at, endAt) : 0),
@@ -84,16 +94,20 @@ export const CONNECTION_CHECKS = [
   },
   {
     name: 'C2 elapsed_time',
-    subject: "prompts had elapsed_us exactly for a new session, and never above the question's age",
+    subject:
+      "prompts had elapsed_us only for a new session, always after a prompted one, and within the question's age",
     run(model, expect) {
       for (const participation of model.participations) {
         const { roomId, requestedAt, openSeenAt } = participation.round;
         const sessions = model.getSessions(roomId, participation.playerId);
         for (const { frame, connection, at } of getFrames(participation, 'prompt')) {
           const [session] = sessions.filter(({ sessionId }) => sessionId === connection.sessionId);
+          const followsPromptedSession = getFrames(participation, 'prompt').some(
+            (earlier) => earlier.at < at && earlier.connection.sessionId !== connection.sessionId,
+          );
           expect(
             frame.elapsed_us === undefined
-              ? session.startAt <= openSeenAt
+              ? session.startAt <= openSeenAt || !followsPromptedSession
               : session.at >= requestedAt && frame.elapsed_us <= (at - requestedAt) * 1000,
             () => `${participation.name}: elapsed_us ${frame.elapsed_us} at ${at} ms`,
           );

@@ -146,7 +146,11 @@ const DEFECTS = {
     'a leaked solution': (events) => (findFrame(events, 'prompt').extra = ['secret']),
     "the losing host's prompt": (events) => (findFrame(events, 'prompt').prompt = 'other'),
   },
-  'C2 elapsed_time': { 'elapsed_us for the seated session': (events) => (findFrame(events, 'prompt').elapsed_us = 1) },
+  'C2 elapsed_time': {
+    'elapsed_us for the seated session': (events) => (findFrame(events, 'prompt').elapsed_us = 1),
+    'no elapsed_us after a prompted session': (events) =>
+      events.push({ kind: 'received', at: 3420, connectionId: 5, frame: findFrame(events, 'prompt') }),
+  },
   'C3 rulings_reach_players': { 'a skipped ruling': (events) => (findFrame(events, 'ruling').type = 'ping') },
   'C4 close_codes': { '4003 without a reload': (events) => (events.find(({ kind }) => kind === 'close').code = 4003) },
   'C5 frame_gap': { 'a gap above next_ms': (events) => (findFrame(events, 'ping').next_ms = 2500) },
@@ -186,6 +190,18 @@ test('the time limit explains a lost answer only after 60 s', () => {
     Object.assign(findRuling(events, 3), { close_reason: 'time_limit', winner_verified: false }).ranking.shift();
     for (const event of events.filter(({ at }) => at >= 3900)) event.at += Number(durationMs);
     assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), expected);
+  }
+});
+
+test('only a fault between nodes exempts a frame that falls due during it', () => {
+  for (const [action, startAt, expected] of [
+    ['peer_partition', 7100, 'PASS'],
+    ['peer_partition', 7600, 'FAIL'],
+    ['reset_clients', 7100, 'FAIL'],
+  ]) {
+    const events = [...createHistory(), { kind: 'fault', startAt, at: 7800, nodeId: 'n2', action }];
+    DEFECTS['C5 frame_after_answer']['silence after an answer'](events);
+    assert.equal(getVerdict(events, 'C5 frame_after_answer'), expected);
   }
 });
 
