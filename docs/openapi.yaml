@@ -53,6 +53,8 @@ paths:
     delete:
       operationId: deleteRoom
       summary: Close a room and delete its data
+      parameters:
+        - $ref: "#/components/parameters/FencingToken"
       description: Needs the last question's ruling. Later backups omit the room's data; earlier ones keep it.
       responses:
         "204": {description: Every route of the room now returns 410.}
@@ -63,9 +65,20 @@ paths:
     post:
       operationId: closeRoom
       summary: End all connections and make every outcome final
+      parameters:
+        - $ref: "#/components/parameters/FencingToken"
       description: Needs the last question's ruling. All further changes are refused.
       responses:
         "204": {description: The room is closed.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/fencing-token:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+    get:
+      operationId: getRoomFencingToken
+      summary: Get a fencing_token for a write to this room
+      responses:
+        "200": {$ref: "#/components/responses/FencingToken"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rooms/{room_id}/players:
     parameters:
@@ -88,6 +101,8 @@ paths:
     delete:
       operationId: removePlayer
       summary: End a player's connections and release the seat
+      parameters:
+        - $ref: "#/components/parameters/FencingToken"
       description: The token stays valid.
       responses:
         "204": {description: The player is removed.}
@@ -99,6 +114,8 @@ paths:
     put:
       operationId: banPlayer
       summary: Remove a player and refuse later joins
+      parameters:
+        - $ref: "#/components/parameters/FencingToken"
       description: Bound answers stand.
       requestBody:
         required: true
@@ -109,6 +126,8 @@ paths:
     delete:
       operationId: liftBan
       summary: Lift a ban
+      parameters:
+        - $ref: "#/components/parameters/FencingToken"
       responses:
         "204": {description: The player may join again.}
         default: {$ref: "#/components/responses/Problem"}
@@ -145,6 +164,8 @@ paths:
     post:
       operationId: createTokens
       summary: Issue player tokens and endpoints
+      parameters:
+        - $ref: "#/components/parameters/FencingToken"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
@@ -450,12 +471,20 @@ components:
     After: {name: after, in: query, description: The next or cursor field of the previous page., schema: {type: string}}
     ListLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     FeedLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+    FencingToken:
+      name: fencing_token
+      in: query
+      description: The write gets 409 stale_fencing_token if another write to its target, or a failover, followed this token.
+      schema: {type: string}
     WaitMs:
       name: wait_ms
       in: query
       description: How long to wait for a ruling.
       schema: {type: integer, minimum: 0, maximum: 30000, default: 0}
   responses:
+    FencingToken:
+      description: The token, which is absent until every node runs 0.3.0 or later.
+      content: {application/json: {schema: {$ref: "#/components/schemas/FencingToken"}}}
     Problem:
       description: An RFC 9457 problem document. 429 and 503 carry Retry-After and are safe to retry.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -479,11 +508,15 @@ components:
           description: "The longest link delay that the room waits for or accepts."}
         name: {type: string, minLength: 1, maxLength: 128}
         retention_s: {type: integer, minimum: 10, maximum: 315360000,
-          description: "Deletes the room after this long with a primary but no seat or change. Default: storage.retention_s."}
+          description: "Closes the room after this long with a primary but no seat or change, and deletes it this long after it was closed. Default: storage.retention_s."}
         idempotency_key: {type: string, minLength: 1, maxLength: 128,
           description: "Requests with equal keys create one room, and must have equal bodies."}
         expected_players: {type: integer, minimum: 1, maximum: 1000000,
           description: "An estimate of the room's size, which helps to balance the nodes. It limits nothing."}
+    FencingToken:
+      type: object
+      properties:
+        fencing_token: {type: string}
     CreatedRoom:
       type: object
       required: [room_id]
@@ -900,4 +933,5 @@ components:
             room_not_found, question_not_found, feed_not_found, node_not_found, method_not_allowed, body_differs,
             previous_question_open, question_out_of_order, room_read_only, drain_refused, not_in_backup, too_large,
             overloaded, internal_error, unavailable, player_not_found, room_closed, question_open, too_many_judgements,
+            stale_fencing_token,
             room_deleted]

@@ -21,3 +21,11 @@ export class HostApiError extends Error {
 export class VerificationError extends Error {
   name = 'VerificationError';
 }
+
+/**
+ * @param {unknown} error
+ * @param {string} code
+ */
+export function hasErrorCode(error, code) {
+  return error instanceof HostApiError && error.code === code;
+}

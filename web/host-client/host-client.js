@@ -1,5 +1,6 @@
+import { hasErrorCode } from './errors.js';
 import { sleep } from './timers.js';
-import { computeBackoffMs, RETRYABLE_STATUSES, RetryingTransport } from './transport.js';
+import { checkTimeout, computeBackoffMs, RETRYABLE_STATUSES, RetryingTransport } from './transport.js';
 /** @import * as Api from './api-types.js' */
 /** @import { CallOptions, HostClientOptions, RequestOptions } from './transport.js' */
 
@@ -66,7 +67,7 @@ export class HostClient {
    * @param {CallOptions} [options]
    */
   async closeRoom(roomId, options) {
-    await this.#callApi('POST', formatPath`/v1/rooms/${roomId}/close`, options);
+    await this.#callFenced('POST', formatPath`/v1/rooms/${roomId}`, '/close', options);
   }
 
   /**
@@ -75,7 +76,7 @@ export class HostClient {
    * @param {CallOptions} [options]
    */
   async deleteRoom(roomId, options) {
-    await this.#callApi('DELETE', formatPath`/v1/rooms/${roomId}`, options);
+    await this.#callFenced('DELETE', formatPath`/v1/rooms/${roomId}`, '', options);
   }
 
   /**
@@ -111,7 +112,7 @@ export class HostClient {
    * @param {CallOptions} [options]
    */
   async removePlayer(roomId, playerId, options) {
-    await this.#callApi('DELETE', formatPath`/v1/rooms/${roomId}/players/${playerId}`, options);
+    await this.#callFenced('DELETE', formatPath`/v1/rooms/${roomId}`, formatPath`/players/${playerId}`, options);
   }
 
   /**
@@ -122,7 +123,7 @@ export class HostClient {
    * @param {CallOptions} [options]
    */
   async banPlayer(roomId, playerId, reason, options) {
-    await this.#callApi('PUT', formatPath`/v1/rooms/${roomId}/bans/${playerId}`, options, { reason });
+    await this.#callFenced('PUT', formatPath`/v1/rooms/${roomId}`, formatPath`/bans/${playerId}`, options, { reason });
   }
 
   /**
@@ -131,7 +132,7 @@ export class HostClient {
    * @param {CallOptions} [options]
    */
   async unbanPlayer(roomId, playerId, options) {
-    await this.#callApi('DELETE', formatPath`/v1/rooms/${roomId}/bans/${playerId}`, options);
+    await this.#callFenced('DELETE', formatPath`/v1/rooms/${roomId}`, formatPath`/bans/${playerId}`, options);
   }
 
   /**
@@ -327,7 +328,7 @@ export class HostClient {
    * @param {CallOptions} [options]
    */
   async drainNode(nodeId, options) {
-    await this.#callApi('PUT', formatPath`/v1/cluster/nodes/${nodeId}/drain`, options);
+    await this.#callFenced('PUT', '/v1/cluster', formatPath`/nodes/${nodeId}/drain`, options);
   }
 
   /**
@@ -335,7 +336,7 @@ export class HostClient {
    * @param {CallOptions} [options]
    */
   async cancelDrain(nodeId, options) {
-    await this.#callApi('DELETE', formatPath`/v1/cluster/nodes/${nodeId}/drain`, options);
+    await this.#callFenced('DELETE', '/v1/cluster', formatPath`/nodes/${nodeId}/drain`, options);
   }
 
   /**
@@ -368,6 +369,30 @@ export class HostClient {
    */
   #callApi(method, path, { signal, timeoutMs, ...query } = {}, body) {
     return this.sendRequest(method, path, { signal, timeoutMs, query, body });
+  }
+
+  /**
+   * Sends a write with a fencing token, so that an abandoned attempt cannot take effect after a later write.
+   * @param {string} method
+   * @param {string} scopePath The path of the room or the cluster.
+   * @param {string} subpath
+   * @param {CallOptions} [options]
+   * @param {object} [body]
+   */
+  async #callFenced(method, scopePath, subpath, { signal, timeoutMs = this.#transport.timeoutMs } = {}, body) {
+    const deadlineMs = performance.now() + checkTimeout('timeoutMs', timeoutMs);
+    const createOptions = () => ({ signal, timeoutMs: Math.max(1, deadlineMs - performance.now()) });
+    for (;;) {
+      // A cluster has no tokens until every node runs release 0.3.0.
+      const response = await this.#callApi('GET', `${scopePath}/fencing-token`, createOptions()).catch((error) => {
+        if (!hasErrorCode(error, 'route_not_found')) throw error;
+      });
+      try {
+        return await this.#callApi(method, scopePath + subpath, { ...createOptions(), fencing_token: response?.fencing_token }, body);
+      } catch (error) {
+        if (!hasErrorCode(error, 'stale_fencing_token') || performance.now() >= deadlineMs) throw error;
+      }
+    }
   }
 
   /**

@@ -145,7 +145,7 @@ export function computeBackoffMs(failureCount) {
  * @param {string} name
  * @param {number} timeoutMs
  */
-function checkTimeout(name, timeoutMs) {
+export function checkTimeout(name, timeoutMs) {
   if (typeof timeoutMs === 'number' && timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS) return timeoutMs;
   throw new RangeError(`${name} must be a positive number of at most ${MAX_TIMEOUT_MS}, but is ${timeoutMs}`);
 }

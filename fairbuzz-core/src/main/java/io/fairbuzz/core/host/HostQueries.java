@@ -49,7 +49,7 @@ public final class HostQueries {
                     HostRequest.ClaimRoomId _,
                     HostRequest.OpenQuestions _,
                     HostRequest.Judge _,
-                    HostRequest.SetBan _,
+                    HostRequest.SetBan _,HostRequest.GetFencingToken _, HostRequest.Fenced _,
                     HostRequest.RemovePlayer _,
                     HostRequest.CloseRoom _,
                     HostRequest.DeleteRoom _,

@@ -236,7 +236,18 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
-    static HostReply read(BinaryReader reader) {
+    record FencingTokenIssued(FencingToken token) implements HostReply {
+  @Override
+  public void write(BinaryWriter writer) { writer.writeByte(40).writeValue(token); }
+ }
+
+ /** The command of a {@link HostRequest.Fenced} had no effect. */
+ record FencingTokenStale() implements HostReply {
+  @Override
+  public void write(BinaryWriter writer) { writer.writeByte(41); }
+ }
+
+static HostReply read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Created(reader.readBoolean());
 
@@ -272,7 +283,9 @@ public sealed interface HostReply extends Encodable {
             case 15 -> new QuestionList(reader.readList(ListedQuestion::read), reader.readBoolean());
             case 16 ->
                 new AnswerList(reader.readList(ListedAnswer::read), CloseEvidence.read(reader), reader.readBoolean());
-            default -> throw reader.createTagError(HostReply.class);
+            case 40 -> new FencingTokenIssued(FencingToken.read(reader));
+case 41 -> new FencingTokenStale();
+default -> throw reader.createTagError(HostReply.class);
         };
     }
 }

@@ -74,7 +74,10 @@ public final class Room {
         return seats.get(playerId);
     }
 
-    boolean isIdle() {
+    /** Requires a retention period. Returns whether it has ended at {@code tick} of the retention clock. */
+ public boolean isExpired(long tick) { return isIdle() && RoomLifecycle.computeDueTick(header) <= tick; }
+
+boolean isIdle() {
         return seats.isEmpty() && openQuestion == null;
     }
 

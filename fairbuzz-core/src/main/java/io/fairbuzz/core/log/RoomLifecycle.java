@@ -98,7 +98,7 @@ final class RoomLifecycle {
     }
 
     /** The activity may have been at the end of its tick, so that tick does not count. */
-    private static long computeDueTick(RoomHeader header) {
+    static long computeDueTick(RoomHeader header) {
         return header.activeTick()
                 + 1
                 + Math.ceilDiv(header.metadata().retentionSeconds(), LogRecord.AdvanceRetentionClock.TICK_SECONDS);

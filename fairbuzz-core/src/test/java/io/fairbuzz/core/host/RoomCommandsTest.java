@@ -140,14 +140,19 @@ class RoomCommandsTest implements PrimaryControl {
                     index == 0 ? ROOM : "unused" + index, SETTINGS, new RoomMetadata(null, 60)));
         }
         state.applyRecord(new LogRecord.SeatPlayer(ROOM, "p", 1));
-        advanceSeconds(79);
+        advanceSeconds(149);
         assertThat(listRoomIds()).containsExactly("kept", ROOM);
         state.applyRecord(new LogRecord.UnseatPlayer(ROOM, "p"));
         advanceSeconds(60);
         assertThat(listRoomIds()).containsExactly("kept", ROOM);
         restartReplica();
-        advanceSeconds(10);
-        assertThat(listRoomIds()).containsExactly("kept");
+        assertThat(state.findRoom(ROOM).isClosed()).isFalse();
+ advanceSeconds(10);
+ assertThat(state.findRoom(ROOM).isClosed()).isTrue();
+ advanceSeconds(60);
+ assertThat(listRoomIds()).as("a whole period for payouts follows room_closed").containsExactly("kept", ROOM);
+ advanceSeconds(10);
+ assertThat(listRoomIds()).containsExactly("kept");
         assertFailure(new HostRequest.CreateRoom(ROOM, SETTINGS), HostReply.Reason.ROOM_DELETED);
     }
 

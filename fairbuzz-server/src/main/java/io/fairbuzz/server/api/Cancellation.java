@@ -1,5 +1,8 @@
 package io.fairbuzz.server.api;
 
+import io.netty.channel.Channel;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -8,7 +11,13 @@ import java.util.function.Supplier;
 final class Cancellation {
     private static final ScopedValue<Cancellation> CURRENT = ScopedValue.newInstance();
 
-    private final CompletableFuture<CancellationException> signal = new CompletableFuture<>();
+    private final CompletableFuture<CancellationException> signal = new CompletableFuture<>();private final @Nullable Channel channel;
+
+ /** Creates an instance that is never signalled. */
+ Cancellation() { this(null); }
+
+ Cancellation(@Nullable Channel channel) { this.channel = channel; }
+
 
     /** Returns the instance of the request whose handler runs on this thread, or else one that is never signalled. */
     static Cancellation getCurrent() {
@@ -25,7 +34,16 @@ final class Cancellation {
         return future;
     }
 
-    void cancelFutures() {
+    /** Completes if the connection is open after its event loop has polled it again, and is cancelled otherwise. */
+ CompletableFuture<Void> confirmConnected() {
+  Channel connection = channel;
+  if (connection == null) { return CompletableFuture.completedFuture(null); }
+  CompletableFuture<Void> result = new CompletableFuture<>();
+  connection.eventLoop().schedule(() -> connection.isActive() ? result.complete(null) : result.cancel(false), 1, TimeUnit.MILLISECONDS);
+  return result;
+ }
+
+void cancelFutures() {
         signal.complete(new CancellationException("the client has disconnected"));
     }
 }

@@ -53,7 +53,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             ConnectionBudget hostResponses) {}
 
     private static final class Exchange {
-        final Cancellation cancellation = new Cancellation();
+        final Cancellation cancellation;
         boolean keepAlive;
         boolean crossOrigin;
         long bodyByteCount;
@@ -68,7 +68,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         @Nullable
         FullHttpResponse response;
 
-        void releaseBody() {
+        Exchange(Cancellation cancellation) { this.cancellation = cancellation; }
+
+void releaseBody() {
             if (body != null) {
                 body.release();
                 body = null;
@@ -148,14 +150,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         context.close();
     }
 
-    private Exchange addExchange() {
-        Exchange exchange = new Exchange();
+    private Exchange addExchange(ChannelHandlerContext context) { Exchange exchange = new Exchange(new Cancellation(context.channel()));
         unansweredExchanges.add(exchange);
         return exchange;
     }
 
     private void receiveHead(ChannelHandlerContext context, HttpRequest head) {
-        Exchange exchange = addExchange();
+        Exchange exchange = addExchange(context);
         exchange.keepAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
         exchange.crossOrigin = head.headers().contains(HttpHeaderNames.ORIGIN);
         receivingExchange = exchange;
@@ -239,7 +240,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void rejectMalformedMessage(ChannelHandlerContext context, Throwable cause) {
-        Exchange exchange = receivingExchange == null ? addExchange() : receivingExchange;
+        Exchange exchange = receivingExchange == null ? addExchange(context) : receivingExchange;
         ErrorCode code = cause instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_REQUEST;
         rejectExchange(
                 context,

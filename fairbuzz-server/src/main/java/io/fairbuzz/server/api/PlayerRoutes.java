@@ -48,7 +48,7 @@ final class PlayerRoutes {
     List<Route> getRoutes() {
         return List.of(
                 new Route(HttpMethod.POST, ROOM_PATH + "/tokens", Access.WRITE, this::createTokens),
-                new Route(HttpMethod.GET, ROOM_PATH + "/players", Access.READ, this::listPlayers),
+                new Route(HttpMethod.GET, ROOM_PATH + "/fencing-token", Access.READ, request -> shards.createFencedWrites(getRoomId(request)).serveToken()),new Route(HttpMethod.GET, ROOM_PATH + "/players", Access.READ, this::listPlayers),
                 new Route(HttpMethod.DELETE, ROOM_PATH + "/players/{player_id}", Access.WRITE, this::removePlayer),
                 new Route(
                         HttpMethod.PUT,
@@ -61,9 +61,7 @@ final class PlayerRoutes {
     private CompletableFuture<FullHttpResponse> createTokens(ApiRequest request) {
         String roomId = request.getPathParameter("room_id");
         TokenRequest tokenRequest = RequestDecoder.decodeTokenRequest(request.body());
-        return shards.callRoom(
-                        roomId,
-                        new HostRequest.ReserveTokens(
+        return shards.callFenced(request, new HostRequest.ReserveTokens(
                                 roomId,
                                 tokenRequest.playerIds().size(),
                                 isForSpectators(tokenRequest) ? List.of() : tokenRequest.playerIds()))
@@ -113,11 +111,11 @@ final class PlayerRoutes {
 
     private CompletableFuture<FullHttpResponse> removePlayer(ApiRequest request) {
         String roomId = getRoomId(request);
-        return shards.changeRoom(roomId, new HostRequest.RemovePlayer(roomId, parsePlayerId(request)));
+        return shards.changeRoom(request, new HostRequest.RemovePlayer(roomId, parsePlayerId(request)));
     }
 
     private CompletableFuture<FullHttpResponse> setBan(ApiRequest request, @Nullable String reason) {
         String roomId = getRoomId(request);
-        return shards.changeRoom(roomId, new HostRequest.SetBan(roomId, parsePlayerId(request), reason));
+        return shards.changeRoom(request, new HostRequest.SetBan(roomId, parsePlayerId(request), reason));
     }
 }

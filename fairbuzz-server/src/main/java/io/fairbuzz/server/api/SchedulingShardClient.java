@@ -39,7 +39,7 @@ final class SchedulingShardClient implements ShardClient {
     public CompletableFuture<HostReply> sendRequest(int shard, HostRequest request) {
         Cancellation cancellation = Cancellation.getCurrent();
         Supplier<CompletableFuture<HostReply>> send = () -> client.sendRequest(shard, request);
-        return switch (request) {
+        return switch (request instanceof HostRequest.Fenced fenced ? fenced.command() : request) {
             case HostRequest.GetRuling read ->
                 readRuling(shard, read, page -> client.sendRequest(shard, page), cancellation);
             case HostRequest.GetFeed read -> readFeed(shard, read, cancellation);

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.api;
 
+import java.util.Optional;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedQuestion;
@@ -31,9 +32,20 @@ final class ShardCalls {
         return callShard(RoomIds.parseShard(roomId), request, ErrorCode.ROOM_NOT_FOUND, describeRoom(roomId));
     }
 
-    /** Responds with 204 once the command {@code request} is durable. */
-    CompletableFuture<FullHttpResponse> changeRoom(String roomId, HostRequest request) {
-        return callRoom(roomId, request)
+    FencedWrites createFencedWrites(String roomId) {
+  return new FencedWrites(cluster, () -> callRoom(roomId, new HostRequest.GetFencingToken()).thenApply(reply -> ((HostReply.FencingTokenIssued) reply).token()));
+ }
+
+ /** Like {@link #callRoom}, for a {@code command} that must not take effect after a later one. */
+ CompletableFuture<HostReply> callFenced(ApiRequest request, HostRequest command) {
+  String roomId = RouteParameters.getRoomId(request);
+  return createFencedWrites(roomId).submitWrite(request, token -> callRoom(roomId, token == null ? command : new HostRequest.Fenced(token, command))
+    .thenApply(reply -> reply instanceof HostReply.FencingTokenStale ? Optional.empty() : Optional.of(reply)));
+ }
+
+ /** Responds with 204 once {@code command} is durable. */
+ CompletableFuture<FullHttpResponse> changeRoom(ApiRequest request, HostRequest command) {
+        return callFenced(request, command)
                 .thenApply(_ -> new DefaultFullHttpResponse(
                         HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT, Unpooled.EMPTY_BUFFER));
     }
