@@ -403,9 +403,17 @@ paths:
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/fencing-token:
+    get:
+      operationId: getClusterFencingToken
+      summary: Get a fencing_token for starting or cancelling a drain
+      responses:
+        "200": {$ref: "#/components/responses/FencingToken"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/nodes/{node_id}/drain:
     parameters:
       - {name: node_id, in: path, required: true, schema: {type: string}}
+      - $ref: "#/components/parameters/FencingToken"
     put:
       operationId: startDrain
       summary: Move all replicas and players off a node

@@ -388,7 +388,12 @@ export class HostClient {
         if (!hasErrorCode(error, 'route_not_found')) throw error;
       });
       try {
-        return await this.#callApi(method, scopePath + subpath, { ...createOptions(), fencing_token: response?.fencing_token }, body);
+        return await this.#callApi(
+          method,
+          scopePath + subpath,
+          { ...createOptions(), fencing_token: response?.fencing_token },
+          body,
+        );
       } catch (error) {
         if (!hasErrorCode(error, 'stale_fencing_token') || performance.now() >= deadlineMs) throw error;
       }

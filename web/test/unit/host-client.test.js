@@ -30,7 +30,7 @@ test('waits for Retry-After before it returns to a node', async (context) => {
   const overloaded = { ...createProblem(429, 'overloaded'), headers: { 'retry-after': '1' } };
   const node = await startFakeNode(context, (_, index) => (index === 0 ? overloaded : { status: 204 }));
   const startMs = performance.now();
-  await createHost([node]).closeRoom('r1');
+  await createHost([node]).createRoom();
   assert.ok(performance.now() - startMs >= 990);
   assert.equal(node.requests.length, 2);
 });
@@ -61,8 +61,23 @@ test('encodes IDs, and refuses those that would address another resource', async
   }
   await host.removePlayer('r1', 'a/b?é');
   assert.deepEqual(node.requests, [
+    { method: 'GET', path: '/n1/v1/rooms/r1/fencing-token', query: {}, body: null },
     { method: 'DELETE', path: '/n1/v1/rooms/r1/players/a%2Fb%3F%C3%A9', query: {}, body: null },
   ]);
+});
+
+test('all attempts of a write share one fencing token, until it is stale', async (context) => {
+  const node = await startFakeNode(context, ({ method }, index) => {
+    if (method === 'GET') return { body: { fencing_token: `1-${index}` } };
+    if (index === 1) return 'reset';
+    return index === 2 ? createProblem(409, 'stale_fencing_token') : { status: 204 };
+  });
+  await createHost([node]).banPlayer('r1', 'ana', 'review');
+  const writes = node.requests.filter(({ method }) => method === 'PUT');
+  assert.deepEqual(
+    writes.map(({ query }) => query.fencing_token),
+    ['1-0', '1-0', '1-3'],
+  );
 });
 
 test('rejects invalid options', () => {
@@ -119,6 +134,6 @@ test('queues requests beyond 256, and sends the queued ones to the node that wor
     startFakeNode(context, () => ({ status: 204 })),
   ]);
   const host = createHost(nodes, { attemptTimeoutMs: 30_000 });
-  await Promise.all(Array.from({ length: 600 }, () => host.closeRoom('r1')));
+  await Promise.all(Array.from({ length: 600 }, () => host.createRoom()));
   assert.deepEqual([nodes[0].requests.length, nodes[1].requests.length], [256, 600]);
 });

@@ -1,5 +1,7 @@
 package io.fairbuzz.server;
 
+import io.fairbuzz.server.auth.ClientSecurity;
+import io.fairbuzz.server.auth.SecurityReport;
 import io.fairbuzz.server.cluster.LoadReport;
 import io.fairbuzz.server.cluster.NodeServices;
 import io.fairbuzz.server.cluster.PlayerMove;
@@ -20,6 +22,7 @@ import java.util.function.BooleanSupplier;
 /** Presents a node's shard host and client port to its cluster agent. {@code clientPort} completes once it is open. */
 record HostedServices(
         ShardHost shards,
+        ClientSecurity security,
         CompletableFuture<ClientPort> clientPort,
         BooleanSupplier isReady,
         LagMeter lagMeter,
@@ -81,5 +84,10 @@ record HostedServices(
         if (clientPort.isDone()) {
             clientPort.join().setDraining(draining);
         }
+    }
+
+    @Override
+    public SecurityReport createSecurityReport() {
+        return security.createReport();
     }
 }

@@ -181,7 +181,12 @@ public final class Node implements AutoCloseable {
                 transport,
                 replication,
                 new HostedServices(
-                        shards, openClientPort, this::isReady, new LagMeter(meters), new LogSyncMeter(meters))));
+                        shards,
+                        security,
+                        openClientPort,
+                        this::isReady,
+                        new LagMeter(meters),
+                        new LogSyncMeter(meters))));
         transport.listen(peerAddress);
         newAgent.joinCluster();
         newAgent.waitForRecovery(MAX_CLIENT_PORT_DELAY);

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,8 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public void setDraining(String nodeId, boolean draining) throws IOException {
-        sendRequest(draining ? "PUT" : "DELETE", "/v1/cluster/nodes/" + NodeConfig.parseNodeId(nodeId) + "/drain");
+        String path = "/v1/cluster/nodes/" + NodeConfig.parseNodeId(nodeId) + "/drain";
+        awaitBody(client.sendFenced("/v1/cluster", draining ? "PUT" : "DELETE", path, null));
     }
 
     public byte[] exportPage(int shard, byte[] afterKey) throws IOException {
@@ -72,11 +74,12 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private byte[] sendRequest(String method, String target, byte @Nullable [] body) throws IOException {
+        return awaitBody(client.sendWithRetry(method, target, body));
+    }
+
+    private static byte[] awaitBody(CompletableFuture<HostResponse> response) throws IOException {
         try {
-            return client.sendWithRetry(method, target, body)
-                    .thenApply(HostResponse::requireSuccess)
-                    .join()
-                    .body();
+            return response.thenApply(HostResponse::requireSuccess).join().body();
         } catch (CompletionException exception) {
             Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
             String certificateProblem = TlsFailures.findCertificateProblem(cause);

@@ -49,7 +49,8 @@ public final class HostClient implements AutoCloseable {
     private static final byte[] EMPTY_BODY = new byte[0];
 
     private final RetryingTransport transport;
-    private final BulkOpener bulkOpener;private final FencedWriter fencedWriter;
+    private final BulkOpener bulkOpener;
+    private final FencedWriter fencedWriter;
 
     public HostClient(HostClientOptions options) {
         // Jackson 2.14 ignores the naming strategy of a record, and silently leaves its fields null.
@@ -58,7 +59,8 @@ public final class HostClient implements AutoCloseable {
                     "HostClient needs jackson-databind 2.15 or later, but found " + HostJson.MAPPER.version());
         }
         transport = new RetryingTransport(options);
-        bulkOpener = new BulkOpener(transport, options.retryTimeout());fencedWriter = new FencedWriter(transport, options.retryTimeout());
+        bulkOpener = new BulkOpener(transport, options.retryTimeout());
+        fencedWriter = new FencedWriter(transport, options.retryTimeout());
     }
 
     /** Returns the new room's ID. A retry after a lost response leaves an unused room behind. */
@@ -117,7 +119,8 @@ public final class HostClient implements AutoCloseable {
 
     /** Ends the player's connections and frees the seat. A valid token can join again. */
     public CompletableFuture<Void> removePlayer(String roomId, String playerId) {
-        return sendCommand(roomId, HttpMethod.DELETE, getRoomPath(roomId) + "/players/" + encodeComponent(playerId), null);
+        return sendCommand(
+                roomId, HttpMethod.DELETE, getRoomPath(roomId) + "/players/" + encodeComponent(playerId), null);
     }
 
     public CompletableFuture<Void> banPlayer(String roomId, String playerId, String reason) {
@@ -241,16 +244,17 @@ public final class HostClient implements AutoCloseable {
     }
 
     /**
- * Like {@link #sendWithRetry}, with a fencing token, so that an abandoned attempt cannot take effect after a later write.
- *
- * @param scopePath the path of the room, or {@code /v1/cluster}
- * @param body is encoded as JSON
- */
- public CompletableFuture<HostResponse> sendFenced(String scopePath, String method, String path, @Nullable Object body) {
-  return fencedWriter.sendWrite(scopePath, createWrite(HttpMethod.valueOf(method), path, body));
- }
+     * Like {@link #sendWithRetry}, with a fencing token, so that an abandoned attempt cannot take effect after a later write.
+     *
+     * @param scopePath the path of the room, or {@code /v1/cluster}
+     * @param body is encoded as JSON
+     */
+    public CompletableFuture<HostResponse> sendFenced(
+            String scopePath, String method, String path, @Nullable Object body) {
+        return fencedWriter.sendWrite(scopePath, createWrite(HttpMethod.valueOf(method), path, body));
+    }
 
-/** Fails the unfinished calls and closes the connections. */
+    /** Fails the unfinished calls and closes the connections. */
     @Override
     public void close() {
         transport.close();
@@ -304,14 +308,15 @@ public final class HostClient implements AutoCloseable {
     }
 
     private CompletableFuture<Void> sendCommand(String roomId, HttpMethod method, String path, @Nullable Object body) {
- return sendFenced(getRoomPath(roomId), method.name(), path, body).thenAccept(HostResponse::requireSuccess);
+        return sendFenced(getRoomPath(roomId), method.name(), path, body).thenAccept(HostResponse::requireSuccess);
     }
 
     private CompletableFuture<HostResponse> sendWrite(HttpMethod method, String target, @Nullable Object body) {
-        return transport.sendWithRetry(createWrite(method, target, body)); }
+        return transport.sendWithRetry(createWrite(method, target, body));
+    }
 
- private static HostCall createWrite(HttpMethod method, String target, @Nullable Object body) {
- return new HostCall(method, target, body == null ? EMPTY_BODY : HostJson.encode(body), 0, false);
+    private static HostCall createWrite(HttpMethod method, String target, @Nullable Object body) {
+        return new HostCall(method, target, body == null ? EMPTY_BODY : HostJson.encode(body), 0, false);
     }
 
     private static HostCall createCall(String method, String target, byte @Nullable [] body) {

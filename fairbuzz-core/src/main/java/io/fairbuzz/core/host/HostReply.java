@@ -237,17 +237,21 @@ public sealed interface HostReply extends Encodable {
     }
 
     record FencingTokenIssued(FencingToken token) implements HostReply {
-  @Override
-  public void write(BinaryWriter writer) { writer.writeByte(40).writeValue(token); }
- }
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(40).writeValue(token);
+        }
+    }
 
- /** The command of a {@link HostRequest.Fenced} had no effect. */
- record FencingTokenStale() implements HostReply {
-  @Override
-  public void write(BinaryWriter writer) { writer.writeByte(41); }
- }
+    /** The command of a {@link HostRequest.Fenced} had no effect. */
+    record FencingTokenStale() implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(41);
+        }
+    }
 
-static HostReply read(BinaryReader reader) {
+    static HostReply read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Created(reader.readBoolean());
 
@@ -284,8 +288,8 @@ static HostReply read(BinaryReader reader) {
             case 16 ->
                 new AnswerList(reader.readList(ListedAnswer::read), CloseEvidence.read(reader), reader.readBoolean());
             case 40 -> new FencingTokenIssued(FencingToken.read(reader));
-case 41 -> new FencingTokenStale();
-default -> throw reader.createTagError(HostReply.class);
+            case 41 -> new FencingTokenStale();
+            default -> throw reader.createTagError(HostReply.class);
         };
     }
 }

@@ -240,18 +240,22 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.FencingTokenIssued}. */
- record GetFencingToken() implements HostRequest {
-  @Override
-  public void write(BinaryWriter writer) { writer.writeByte(40); }
- }
+    record GetFencingToken() implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(40);
+        }
+    }
 
- /** Answered like {@code command}, if the primary's {@link WriteFence} admits it. */
- record Fenced(FencingToken token, HostRequest command) implements HostRequest {
-  @Override
-  public void write(BinaryWriter writer) { writer.writeByte(41).writeValue(token).writeValue(command); }
- }
+    /** Answered like {@code command}, if the primary's {@link WriteFence} admits it. */
+    record Fenced(FencingToken token, HostRequest command) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(41).writeValue(token).writeValue(command);
+        }
+    }
 
-static HostRequest read(BinaryReader reader) {
+    static HostRequest read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 2 -> new GetRoom(reader.readString());
 
@@ -282,8 +286,8 @@ static HostRequest read(BinaryReader reader) {
             case 21 -> new GetQuestion(reader.readString(), reader.readInt());
             case 22 -> new ListAnswers(reader.readString(), reader.readInt(), reader.readInt(), reader.readInt());
             case 40 -> new GetFencingToken();
-case 41 -> new Fenced(FencingToken.read(reader), HostRequest.read(reader));
-default -> throw reader.createTagError(HostRequest.class);
+            case 41 -> new Fenced(FencingToken.read(reader), HostRequest.read(reader));
+            default -> throw reader.createTagError(HostRequest.class);
         };
     }
 }

@@ -208,11 +208,11 @@ public final class RoomCommands {
                 .filter(expiry -> expiry.dueTick() <= tick)
                 .toList();
         for (RoomExpiry expiry : dueExpiries) {
- Room room = state.findRoom(expiry.roomId());
- if (room != null && !room.isClosed() && room.isExpired(tick)) {
-  // Closing restarts the retention period, in which the host pays the winners. 
- closeRoom(room.getId(), false, _ -> {});
- }
+            Room room = state.findRoom(expiry.roomId());
+            if (room != null && !room.isClosed() && room.isExpired(tick)) {
+                // Closing restarts the retention period, in which the host pays the winners.
+                closeRoom(room.getId(), false, _ -> {});
+            }
             primary.commitRecord(new LogRecord.CheckExpiry(expiry, appendsToFeed), expired -> {
                 if (expired) {
                     deleteClosedRoom(expiry.roomId(), () -> {});

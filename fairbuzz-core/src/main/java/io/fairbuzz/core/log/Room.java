@@ -75,9 +75,18 @@ public final class Room {
     }
 
     /** Requires a retention period. Returns whether it has ended at {@code tick} of the retention clock. */
- public boolean isExpired(long tick) { return isIdle() && RoomLifecycle.computeDueTick(header) <= tick; }
+    public boolean isExpired(long tick) {
+        return isIdle() && computeDueTick(header) <= tick;
+    }
 
-boolean isIdle() {
+    /** The activity may have been at the end of its tick, so that tick does not count. */
+    static long computeDueTick(RoomHeader header) {
+        return header.activeTick()
+                + 1
+                + Math.ceilDiv(header.metadata().retentionSeconds(), LogRecord.AdvanceRetentionClock.TICK_SECONDS);
+    }
+
+    boolean isIdle() {
         return seats.isEmpty() && openQuestion == null;
     }
 

@@ -29,7 +29,7 @@ final class RoomLifecycle {
         RoomHeader header = new RoomHeader(create.settings(), 0, create.metadata(), false, tick, 0);
         rooms.putHeader(roomId, header);
         if (create.metadata().retentionSeconds() > 0) {
-            rooms.putExpiry(new RoomExpiry(roomId, computeDueTick(header)));
+            rooms.putExpiry(new RoomExpiry(roomId, Room.computeDueTick(header)));
         }
         return true;
     }
@@ -87,7 +87,7 @@ final class RoomLifecycle {
         }
         long dueTick = room == null
                 ? tick + 1
-                : computeDueTick(room.isIdle() ? room.header : room.header.withActiveTick(tick));
+                : Room.computeDueTick(room.isIdle() ? room.header : room.header.withActiveTick(tick));
         // An expired room is checked again too, in case its primary fails before it logs the deletion.
         rooms.putExpiry(new RoomExpiry(roomId, Math.max(dueTick, tick + 1)));
         if (room == null || dueTick > tick) {
@@ -95,12 +95,5 @@ final class RoomLifecycle {
         }
         closeRoom(room, check.appendsToFeed());
         return true;
-    }
-
-    /** The activity may have been at the end of its tick, so that tick does not count. */
-    static long computeDueTick(RoomHeader header) {
-        return header.activeTick()
-                + 1
-                + Math.ceilDiv(header.metadata().retentionSeconds(), LogRecord.AdvanceRetentionClock.TICK_SECONDS);
     }
 }

@@ -147,12 +147,14 @@ class RoomCommandsTest implements PrimaryControl {
         assertThat(listRoomIds()).containsExactly("kept", ROOM);
         restartReplica();
         assertThat(state.findRoom(ROOM).isClosed()).isFalse();
- advanceSeconds(10);
- assertThat(state.findRoom(ROOM).isClosed()).isTrue();
- advanceSeconds(60);
- assertThat(listRoomIds()).as("a whole period for payouts follows room_closed").containsExactly("kept", ROOM);
- advanceSeconds(10);
- assertThat(listRoomIds()).containsExactly("kept");
+        advanceSeconds(10);
+        assertThat(state.findRoom(ROOM).isClosed()).isTrue();
+        advanceSeconds(60);
+        assertThat(listRoomIds())
+                .as("a whole period for payouts follows room_closed")
+                .containsExactly("kept", ROOM);
+        advanceSeconds(10);
+        assertThat(listRoomIds()).containsExactly("kept");
         assertFailure(new HostRequest.CreateRoom(ROOM, SETTINGS), HostReply.Reason.ROOM_DELETED);
     }
 

@@ -1,23 +1,27 @@
 package io.fairbuzz.server.api;
 
 import io.netty.channel.Channel;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Signals that the client of one request has disconnected. Thread-safe. */
 final class Cancellation {
     private static final ScopedValue<Cancellation> CURRENT = ScopedValue.newInstance();
 
-    private final CompletableFuture<CancellationException> signal = new CompletableFuture<>();private final @Nullable Channel channel;
+    private final CompletableFuture<CancellationException> signal = new CompletableFuture<>();
+    private final @Nullable Channel channel;
 
- /** Creates an instance that is never signalled. */
- Cancellation() { this(null); }
+    /** Creates an instance that is never signalled. */
+    Cancellation() {
+        this(null);
+    }
 
- Cancellation(@Nullable Channel channel) { this.channel = channel; }
-
+    Cancellation(@Nullable Channel channel) {
+        this.channel = channel;
+    }
 
     /** Returns the instance of the request whose handler runs on this thread, or else one that is never signalled. */
     static Cancellation getCurrent() {
@@ -35,15 +39,22 @@ final class Cancellation {
     }
 
     /** Completes if the connection is open after its event loop has polled it again, and is cancelled otherwise. */
- CompletableFuture<Void> confirmConnected() {
-  Channel connection = channel;
-  if (connection == null) { return CompletableFuture.completedFuture(null); }
-  CompletableFuture<Void> result = new CompletableFuture<>();
-  connection.eventLoop().schedule(() -> connection.isActive() ? result.complete(null) : result.cancel(false), 1, TimeUnit.MILLISECONDS);
-  return result;
- }
+    CompletableFuture<Void> confirmConnected() {
+        Channel connection = channel;
+        if (connection == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        connection
+                .eventLoop()
+                .schedule(
+                        () -> connection.isActive() ? result.complete(null) : result.cancel(false),
+                        1,
+                        TimeUnit.MILLISECONDS);
+        return result;
+    }
 
-void cancelFutures() {
+    void cancelFutures() {
         signal.complete(new CancellationException("the client has disconnected"));
     }
 }

@@ -23,7 +23,8 @@ enum ErrorCode {
     ROOM_CLOSED(409),
     QUESTION_OPEN(409),
     TOO_MANY_JUDGEMENTS(409),
-    DRAIN_REFUSED(409),STALE_FENCING_TOKEN(409),
+    DRAIN_REFUSED(409),
+    STALE_FENCING_TOKEN(409),
     ROOM_DELETED(410),
     /** Neither 404, which would deny that the ruling was made, nor 503, which would invite endless retries. */
     NOT_IN_BACKUP(410),

@@ -87,7 +87,8 @@ public final class HostApi implements AutoCloseable {
         routes.addAll(new CertificateRoutes(shards, security, workers).getRoutes());
         routes.addAll(new BulkOpeningRoutes(shards, workers).getRoutes());
         routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
-        routes.addAll(new OperatorRoutes(transport.getLocalNodeId(), admin, registry, isReady, workers).getRoutes());
+        routes.addAll(
+                new OperatorRoutes(transport.getLocalNodeId(), cluster, admin, registry, isReady, workers).getRoutes());
         routes.addAll(new BackupRoutes(shards).getRoutes());
         routes.addAll(new PageRoutes(workers).getRoutes());
         Gauge.builder("fairbuzz.ready", () -> isReady.getAsBoolean() ? 1 : 0)

@@ -68,9 +68,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         @Nullable
         FullHttpResponse response;
 
-        Exchange(Cancellation cancellation) { this.cancellation = cancellation; }
+        Exchange(Cancellation cancellation) {
+            this.cancellation = cancellation;
+        }
 
-void releaseBody() {
+        void releaseBody() {
             if (body != null) {
                 body.release();
                 body = null;
@@ -150,7 +152,8 @@ void releaseBody() {
         context.close();
     }
 
-    private Exchange addExchange(ChannelHandlerContext context) { Exchange exchange = new Exchange(new Cancellation(context.channel()));
+    private Exchange addExchange(ChannelHandlerContext context) {
+        Exchange exchange = new Exchange(new Cancellation(context.channel()));
         unansweredExchanges.add(exchange);
         return exchange;
     }

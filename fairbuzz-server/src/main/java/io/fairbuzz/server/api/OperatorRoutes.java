@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.cluster.ClusterAdmin;
+import io.fairbuzz.server.cluster.ClusterView;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -16,6 +17,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -27,18 +29,21 @@ final class OperatorRoutes {
 
     private final String nodeId;
     private final ClusterAdmin admin;
+    private final FencedWrites drainWrites;
     private final PrometheusMeterRegistry registry;
     private final BooleanSupplier isReady;
     private final Executor workers;
 
     OperatorRoutes(
             String nodeId,
+            ClusterView cluster,
             ClusterAdmin admin,
             PrometheusMeterRegistry registry,
             BooleanSupplier isReady,
             Executor workers) {
         this.nodeId = nodeId;
         this.admin = admin;
+        this.drainWrites = new FencedWrites(cluster, admin::getFencingToken);
         this.registry = registry;
         this.isReady = isReady;
         this.workers = workers;
@@ -54,6 +59,11 @@ final class OperatorRoutes {
                         Access.READ,
                         _ -> CompletableFuture.supplyAsync(this::scrapeMetrics, workers)),
                 new Route(HttpMethod.GET, "/v1/cluster", Access.READ, _ -> getClusterStatus()),
+                new Route(
+                        HttpMethod.GET,
+                        "/v1/cluster/fencing-token",
+                        Access.READ,
+                        _ -> drainWrites.serveToken().exceptionally(OperatorRoutes::createAdminError)),
                 new Route(HttpMethod.PUT, DRAIN_PATH, Access.WRITE, request -> setDraining(request, true)),
                 new Route(HttpMethod.DELETE, DRAIN_PATH, Access.WRITE, request -> setDraining(request, false)));
     }
@@ -75,7 +85,12 @@ final class OperatorRoutes {
     }
 
     private CompletableFuture<FullHttpResponse> setDraining(ApiRequest request, boolean draining) {
-        return admin.setDraining(request.getPathParameter("node_id"), draining)
+        String drainedNodeId = request.getPathParameter("node_id");
+        return drainWrites
+                .submitWrite(
+                        request,
+                        token -> admin.setDraining(drainedNodeId, draining, token)
+                                .thenApply(admitted -> admitted ? Optional.of(drainedNodeId) : Optional.empty()))
                 .<FullHttpResponse>thenApply(_ -> new DefaultFullHttpResponse(
                         HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT, Unpooled.EMPTY_BUFFER))
                 .exceptionally(OperatorRoutes::createAdminError);
@@ -83,6 +98,9 @@ final class OperatorRoutes {
 
     private static FullHttpResponse createAdminError(Throwable failure) {
         Throwable cause = RequestDispatcher.unwrapFailure(failure);
+        if (cause instanceof ApiException rejection) {
+            return rejection.toResponse();
+        }
         ErrorCode code = switch (cause) {
             case NoSuchElementException _ -> ErrorCode.NODE_NOT_FOUND;
             case IllegalStateException _ -> ErrorCode.DRAIN_REFUSED;

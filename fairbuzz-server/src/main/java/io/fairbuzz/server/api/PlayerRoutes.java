@@ -48,7 +48,12 @@ final class PlayerRoutes {
     List<Route> getRoutes() {
         return List.of(
                 new Route(HttpMethod.POST, ROOM_PATH + "/tokens", Access.WRITE, this::createTokens),
-                new Route(HttpMethod.GET, ROOM_PATH + "/fencing-token", Access.READ, request -> shards.createFencedWrites(getRoomId(request)).serveToken()),new Route(HttpMethod.GET, ROOM_PATH + "/players", Access.READ, this::listPlayers),
+                new Route(
+                        HttpMethod.GET,
+                        ROOM_PATH + "/fencing-token",
+                        Access.READ,
+                        request -> shards.createFencedWrites(getRoomId(request)).serveToken()),
+                new Route(HttpMethod.GET, ROOM_PATH + "/players", Access.READ, this::listPlayers),
                 new Route(HttpMethod.DELETE, ROOM_PATH + "/players/{player_id}", Access.WRITE, this::removePlayer),
                 new Route(
                         HttpMethod.PUT,
@@ -61,7 +66,9 @@ final class PlayerRoutes {
     private CompletableFuture<FullHttpResponse> createTokens(ApiRequest request) {
         String roomId = request.getPathParameter("room_id");
         TokenRequest tokenRequest = RequestDecoder.decodeTokenRequest(request.body());
-        return shards.callFenced(request, new HostRequest.ReserveTokens(
+        return shards.callFenced(
+                        request,
+                        new HostRequest.ReserveTokens(
                                 roomId,
                                 tokenRequest.playerIds().size(),
                                 isForSpectators(tokenRequest) ? List.of() : tokenRequest.playerIds()))

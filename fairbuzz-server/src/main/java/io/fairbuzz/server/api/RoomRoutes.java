@@ -151,15 +151,16 @@ final class RoomRoutes {
     }
 
     private CompletableFuture<FullHttpResponse> closeRoom(ApiRequest request) {
-        return endRoom(getRoomId(request), new HostRequest.CloseRoom(getRoomId(request)));
+        return endRoom(request, new HostRequest.CloseRoom(getRoomId(request)));
     }
 
     private CompletableFuture<FullHttpResponse> deleteRoom(ApiRequest request) {
-        return endRoom(getRoomId(request), new HostRequest.DeleteRoom(getRoomId(request)));
+        return endRoom(request, new HostRequest.DeleteRoom(getRoomId(request)));
     }
 
-    private CompletableFuture<FullHttpResponse> endRoom(String roomId, HostRequest command) {
-        return shards.changeRoom(roomId, command).thenApply(response -> {
+    private CompletableFuture<FullHttpResponse> endRoom(ApiRequest request, HostRequest command) {
+        String roomId = getRoomId(request);
+        return shards.changeRoom(request, command).thenApply(response -> {
             placer.releaseRoom(roomId);
             return response;
         });

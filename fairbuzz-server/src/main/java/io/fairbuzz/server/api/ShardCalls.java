@@ -1,6 +1,5 @@
 package io.fairbuzz.server.api;
 
-import java.util.Optional;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedQuestion;
@@ -14,6 +13,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends requests to shards. A {@link HostReply.Failure} fails the returned future with an {@link ApiException}. */
@@ -33,18 +33,26 @@ final class ShardCalls {
     }
 
     FencedWrites createFencedWrites(String roomId) {
-  return new FencedWrites(cluster, () -> callRoom(roomId, new HostRequest.GetFencingToken()).thenApply(reply -> ((HostReply.FencingTokenIssued) reply).token()));
- }
+        return new FencedWrites(
+                cluster,
+                () -> callRoom(roomId, new HostRequest.GetFencingToken())
+                        .thenApply(reply -> ((HostReply.FencingTokenIssued) reply).token()));
+    }
 
- /** Like {@link #callRoom}, for a {@code command} that must not take effect after a later one. */
- CompletableFuture<HostReply> callFenced(ApiRequest request, HostRequest command) {
-  String roomId = RouteParameters.getRoomId(request);
-  return createFencedWrites(roomId).submitWrite(request, token -> callRoom(roomId, token == null ? command : new HostRequest.Fenced(token, command))
-    .thenApply(reply -> reply instanceof HostReply.FencingTokenStale ? Optional.empty() : Optional.of(reply)));
- }
+    /** Like {@link #callRoom}, for a {@code command} that must not take effect after a later one. */
+    CompletableFuture<HostReply> callFenced(ApiRequest request, HostRequest command) {
+        String roomId = RouteParameters.getRoomId(request);
+        return createFencedWrites(roomId)
+                .submitWrite(
+                        request,
+                        token -> callRoom(roomId, token == null ? command : new HostRequest.Fenced(token, command))
+                                .thenApply(reply -> reply instanceof HostReply.FencingTokenStale
+                                        ? Optional.empty()
+                                        : Optional.of(reply)));
+    }
 
- /** Responds with 204 once {@code command} is durable. */
- CompletableFuture<FullHttpResponse> changeRoom(ApiRequest request, HostRequest command) {
+    /** Responds with 204 once {@code command} is durable. */
+    CompletableFuture<FullHttpResponse> changeRoom(ApiRequest request, HostRequest command) {
         return callFenced(request, command)
                 .thenApply(_ -> new DefaultFullHttpResponse(
                         HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT, Unpooled.EMPTY_BUFFER));

@@ -1,7 +1,9 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests to the control leader, callable on any node and any thread. A future fails with NoSuchElementException for an unknown
@@ -15,12 +17,14 @@ public interface ClusterAdmin {
     /** Succeeds only if the {@link ClusterView} holds every change that was committed before this call. */
     CompletableFuture<Void> confirmMap();
 
-    /** Serves {@code PUT} (true) and {@code DELETE} (false) of {@code /v1/cluster/nodes/{node_id}/drain}. */
-    CompletableFuture<Void> setDraining(String nodeId, boolean draining);
+    /** Serves {@code PUT} (true) and {@code DELETE} (false) of {@code /v1/cluster/nodes/{node_id}/drain}. The result is false if {@code token} is stale. */
+    CompletableFuture<Boolean> setDraining(String nodeId, boolean draining, @Nullable FencingToken token);
 
     /** Returns the ID for a new room, on a shard with few players. {@code expectedPlayerCount} is 0 if unknown. */
     CompletableFuture<String> placeRoom(int expectedPlayerCount);
 
     /** Informs later calls of {@link #placeRoom}. The update may be lost. */
     void reportRoom(RoomUpdate update);
+
+    CompletableFuture<FencingToken> getFencingToken();
 }

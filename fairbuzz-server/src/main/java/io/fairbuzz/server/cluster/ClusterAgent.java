@@ -138,19 +138,13 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     private CompletableFuture<Void> checkSeeds() {
-        return SeedCheck.findMajorityRefusals(cluster.seeds().stream()
-                        .map(seed -> client.probeNode(seed.nodeId()))
-                        .toList())
-                .thenAccept(refusals -> {
-                    if (!refusals.isEmpty()) {
-                        FatalError.halt(
-                                "node.data_dir=" + node.dataDirectory()
-                                        + " belongs to another cluster than most of cluster.seeds: "
-                                        + refusals.getFirst()
-                                        + ". Start this node with its own directory or an empty one",
-                                null);
-                    }
-                });
+        return SeedCheck.findMajorityRefusals(
+                        cluster.seeds().stream()
+                                .map(seed -> client.probeNode(seed.nodeId()))
+                                .toList(),
+                        node.dataDirectory(),
+                        services.createSecurityReport())
+                .thenAccept(refusals -> refusals.forEach(refusal -> FatalError.halt(refusal, null)));
     }
 
     private void runHeartbeats() {
@@ -168,8 +162,12 @@ public final class ClusterAgent implements AutoCloseable {
             if (!recovery.isDone() && seedCheck.isDone()) {
                 String unreadyReason = Readiness.findUnreadyReason(node.nodeId(), cluster, cache.getMap(), replicas);
                 if (unreadyReason == null) {
-                    recovery.complete(null);
-                    LOGGER.info("Node {} has joined the cluster and recovered", node.nodeId());
+                    // Seeds that started after this node have missed the first check.
+                    seedCheck = checkSeeds().thenRun(() -> {
+                        recovery.complete(null);
+                        LOGGER.info("Node {} has joined the cluster and recovered", node.nodeId());
+                        LockSupport.unpark(heartbeatThread);
+                    });
                 } else if (System.nanoTime() - nextLogNanos > 0) {
                     nextLogNanos = System.nanoTime() + WAIT_LOG_INTERVAL.toNanos();
                     LOGGER.warn("Not ready: {}", unreadyReason);
@@ -250,7 +248,8 @@ public final class ClusterAgent implements AutoCloseable {
                 DiskSpace.measureSpace(node.dataDirectory()),
                 reports,
                 services.measureLoad(),
-                roomUpdates);
+                roomUpdates,
+                services.createSecurityReport());
     }
 
     private boolean isLeaving() {

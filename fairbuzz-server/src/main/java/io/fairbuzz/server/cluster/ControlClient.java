@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.cluster.AdminRequest.Action;
@@ -154,15 +155,30 @@ public final class ControlClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> setDraining(String nodeId, boolean draining) {
+    public CompletableFuture<Boolean> setDraining(String nodeId, boolean draining, @Nullable FencingToken token) {
         if (leader != null && cache.findMember(nodeId) == null) {
             return CompletableFuture.failedFuture(new NoSuchElementException("no member has node_id " + nodeId));
         }
-        return askLeader(draining ? Action.DRAIN : Action.CANCEL_DRAIN, nodeId).thenAccept(reply -> {
-            if (reply.refusal() != null) {
-                throw new IllegalStateException(reply.refusal());
-            }
-        });
+        return sendRequest(
+                        leader,
+                        MessageType.ADMIN,
+                        new AdminRequest(draining ? Action.DRAIN : Action.CANCEL_DRAIN, nodeId, token),
+                        AdminRequest.Reply.class)
+                .thenApply(reply -> {
+                    if (reply.refusal() != null) {
+                        throw new IllegalStateException(reply.refusal());
+                    }
+                    return !reply.stale();
+                });
+    }
+
+    @Override
+    public CompletableFuture<FencingToken> getFencingToken() {
+        return sendRequest(
+                leader,
+                MessageType.ADMIN,
+                new AdminRequest(Action.ISSUE_FENCING_TOKEN, transport.getLocalNodeId()),
+                FencingToken.class);
     }
 
     @Override

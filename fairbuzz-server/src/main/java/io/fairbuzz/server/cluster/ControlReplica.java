@@ -1,5 +1,7 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.host.FencingToken;
+import io.fairbuzz.core.host.WriteFence;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.config.ClusterConfig;
@@ -42,6 +44,7 @@ final class ControlReplica implements ReplicatedStateMachine {
 
     private volatile @Nullable ReplicatedLog log;
     private @Nullable MapPlanner planner;
+    private WriteFence drainFence = new WriteFence(0);
     private long proposedVersion;
     private long tickedAtNanos;
 
@@ -86,10 +89,18 @@ final class ControlReplica implements ReplicatedStateMachine {
         return Objects.requireNonNull(log).confirmRead().thenApply(_ -> appliedMap.version);
     }
 
+    FencingToken issueFencingToken() {
+        requirePlanner();
+        return drainFence.issueToken();
+    }
+
     /** Completes once the request is refused or committed. */
-    CompletableFuture<AdminRequest.Reply> setDraining(String nodeId, boolean draining) {
+    CompletableFuture<AdminRequest.Reply> setDraining(String nodeId, boolean draining, @Nullable FencingToken token) {
         if (pendingDrains.size() >= MAX_PENDING_DRAIN_COUNT) {
             throw new ReplicationException("too many drain requests are pending");
+        }
+        if (!drainFence.admitWrite(Objects.requireNonNullElse(token, issueFencingToken()), nodeId)) {
+            return CompletableFuture.completedFuture(AdminRequest.Reply.STALE);
         }
         String refusal = requirePlanner().requestDraining(appliedMap, nodeId, draining);
         if (refusal != null) {
@@ -113,6 +124,7 @@ final class ControlReplica implements ReplicatedStateMachine {
         executor.execute(() -> {
             LOGGER.info("Leading the control group in term {}", term);
             planner = new MapPlanner(config, new SplittableRandom(secureRandom.nextLong()));
+            drainFence = new WriteFence(term);
             proposedVersion = 0;
             tickedAtNanos = System.nanoTime();
             runTick(planner, term);

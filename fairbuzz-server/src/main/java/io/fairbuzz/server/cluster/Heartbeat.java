@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.auth.SecurityReport;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.storage.DiskSpace;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param member the sender's addresses and labels; {@code live} is false while it shuts down
  * @param protocolVersion the highest that the sender supports
  * @param roomUpdates those since the sender's last report
+ * @param security null from release 0.2.0
  */
 record Heartbeat(
         Member member,
@@ -23,7 +25,8 @@ record Heartbeat(
         DiskSpace disk,
         List<ReplicaReport> replicas,
         LoadReport load,
-        List<RoomUpdate> roomUpdates) {
+        List<RoomUpdate> roomUpdates,
+        @Nullable SecurityReport security) {
     Heartbeat {
         // Release 0.2.0 sends neither.
         load = Objects.requireNonNullElse(load, LoadReport.EMPTY);

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.auth.SecurityReport;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import java.io.IOException;
 import java.util.List;
@@ -22,6 +23,8 @@ public interface NodeServices {
     boolean hasOpenQuestions(int shard);
 
     int getPlayerCount();
+
+    SecurityReport createSecurityReport();
 
     LoadReport measureLoad();
 

@@ -1,11 +1,13 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster without a control group, whose map is set by its owner. */
 public class StaticCluster implements ClusterAdmin {
@@ -37,13 +39,18 @@ public class StaticCluster implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> setDraining(String nodeId, boolean draining) {
+    public CompletableFuture<Boolean> setDraining(String nodeId, boolean draining, @Nullable FencingToken token) {
         Member member = view.findMember(nodeId);
         if (member == null) {
             return CompletableFuture.failedFuture(new NoSuchElementException("no member has node_id " + nodeId));
         }
         putMember(member.withDraining(draining));
-        return CompletableFuture.completedFuture(null);
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<FencingToken> getFencingToken() {
+        return CompletableFuture.failedFuture(new UnsupportedOperationException());
     }
 
     @Override

@@ -99,6 +99,7 @@ final class StatusBuilder {
             addZoneRisks();
         }
         map.members.forEach(this::addNodeRisks);
+        risks.addAll(SecurityRisks.listRisks(map.members, heartbeats));
     }
 
     /** Several zone labels state that the cluster is meant to survive the loss of a zone. */

@@ -40,7 +40,7 @@ class PlacementTest {
     @Test
     void replacesUnavailableReplicasWithOtherMembers() {
         cluster.putNode("n1", false);
-        cluster.setDraining("n2", true);
+        cluster.setDraining("n2", true, null);
         List<String> endpoints = selector.selectEndpoints(ApiServer.ROOM_ID, 0);
         assertThat(endpoints)
                 .hasSize(3)

@@ -198,7 +198,8 @@ class MapPlannerTest {
 
         assertThatThrownBy(() -> cluster.planner.recordHeartbeat(
                         cluster.map,
-                        new Heartbeat(duplicate, 2, 0, false, 0, cluster.disk, List.of(), LoadReport.EMPTY, List.of())))
+                        new Heartbeat(
+                                duplicate, 2, 0, false, 0, cluster.disk, List.of(), LoadReport.EMPTY, List.of(), null)))
                 .hasMessage("node.id=n2 is in use by the running node at n2:1");
     }
 

@@ -168,7 +168,8 @@ final class PlannerFixture {
                         disk,
                         reports.getOrDefault(nodeId, List.of()),
                         new LoadReport(true, Map.copyOf(getConnections(nodeId)), lags.get(nodeId), logSyncMillis),
-                        List.of())));
+                        List.of(),
+                        null)));
     }
 
     private void checkInvariants() {
