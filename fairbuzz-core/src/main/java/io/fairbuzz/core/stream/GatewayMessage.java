@@ -31,16 +31,6 @@ public sealed interface GatewayMessage extends Encodable {
         /** The first version that has {@code connectionAgeMicros}. */
         public static final int AGE_PROTOCOL_VERSION = 3;
 
-        public Join(
-                int handle,
-                SessionIdentity identity,
-                boolean welcomed,
-                boolean away,
-                int lastRuling,
-                long tokenLifetimeMicros) {
-            this(handle, identity, welcomed, away, lastRuling, tokenLifetimeMicros, Durations.UNKNOWN);
-        }
-
         static Join read(BinaryReader reader, long connectionAgeMicros) {
             return new Join(
                     reader.readInt(),

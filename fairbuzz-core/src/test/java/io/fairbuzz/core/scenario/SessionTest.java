@@ -21,6 +21,20 @@ class SessionTest {
     }
 
     @Test
+    void joinOnAConnectionOlderThanTheSeatedSessionMustBeRepeated() {
+        var delayed = new TestConnection(shard);
+        shard.advanceMillis(100);
+        var reloaded = shard.joinPlayer(shard.gatewayB, "player", "reloaded");
+        delayed.session = shard.gatewayA.core.joinPlayer(delayed, ShardFixture.ROOM, "player", "delayed");
+        shard.advanceMillis(5);
+        assertThat(delayed.frames).containsExactly("close STALE_JOIN");
+        assertThat(reloaded.frames).containsExactly("welcome");
+
+        assertThat(shard.joinPlayer(shard.gatewayA, "player", "delayed").frames).containsExactly("welcome");
+        assertThat(reloaded.frames).endsWith("close SESSION_REPLACED");
+    }
+
+    @Test
     void thirteenthConnectionClosesTheOldest() {
         for (int index = 0; index < 12; index++) {
             assertThat(original.frames).containsExactly("welcome");
