@@ -51,8 +51,8 @@ final class WorkerCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "The number of event loops. Default: one for each CPU.")
-    private int threadCount = Runtime.getRuntime().availableProcessors();
+            description = "The number of event loops. Default: half the CPUs, and at least 2.")
+    private int threadCount = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
 
     /** Set in the JVM that has the worker's options. Without a start time, its parent is a coordinator. */
     @Option(names = "--child", hidden = true)
@@ -76,7 +76,9 @@ final class WorkerCommand implements Callable<Integer> {
             return runChildProcess(workload);
         }
         BlockingQueue<String> parentLines = followParent();
-        List<Integer> cpus = CpuList.readAllowedCpus();
+        boolean isCoordinated = startEpochSeconds == null && !isInteractive;
+        // Only a coordinator reserves CPUs. Elsewhere, a pinned loop stalls behind the machine's network processing.
+        List<Integer> cpus = isCoordinated ? CpuList.readAllowedCpus() : List.of();
         WorkerRunner runner = new WorkerRunner(
                 new WorkerOptions(
                         workload,
@@ -88,7 +90,7 @@ final class WorkerCommand implements Callable<Integer> {
                         cpus.size() == threadCount ? cpus : List.of(),
                         options.standbyMode),
                 output.path());
-        if (startEpochSeconds == null && !isInteractive) {
+        if (isCoordinated) {
             runner.runCoordinated(parentLines, System.out::println);
             return 0;
         }
