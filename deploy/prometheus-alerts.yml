@@ -67,6 +67,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses over 80% of its player connections. Add nodes."
+      - alert: FairbuzzSeatLimitNear
+        expr: fairbuzz_seat_budget_usage > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of its seats. Add nodes, or raise the heap of all nodes."
       - alert: FairbuzzDiskNearlyFull
         expr: disk_free_bytes{job="fairbuzz"} < 0.15 * disk_total_bytes
           or predict_linear(disk_free_bytes{job="fairbuzz"}[1h], 6 * 3600) < 0

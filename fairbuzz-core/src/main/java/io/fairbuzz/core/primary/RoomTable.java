@@ -37,7 +37,7 @@ final class RoomTable {
         return rooms.computeIfAbsent(
                 committed.getId(),
                 roomId -> new PrimaryRoom(
-                        new Roster(committed, pipeline, clock, timers, monitor),
+                        new Roster(committed, environment, pipeline, clock, timers, monitor),
                         new ClosedQuestions(committed, state, pipeline, environment),
                         new RulingReplay(roomId, state),
                         pipeline,

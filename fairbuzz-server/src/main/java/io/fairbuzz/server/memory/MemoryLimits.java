@@ -24,6 +24,9 @@ public record MemoryLimits(
     /** Above the size of a question that has the largest prompt and short lists. */
     public static final int LARGE_ITEM_BYTES = 48 * 1024;
 
+    /** The seats of all replicas may take half of the heap, at 1 KiB each, because this node may come to lead them all. */
+    public static final long MAX_SEAT_COUNT = Runtime.getRuntime().maxMemory() / 2 / 1024;
+
     private static MemoryLimits fromHeapSize(long heapBytes) {
         return new MemoryLimits(
                 heapBytes / 32,

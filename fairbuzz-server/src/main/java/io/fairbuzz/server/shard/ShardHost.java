@@ -57,7 +57,11 @@ public final class ShardHost implements AutoCloseable {
                 new ShardMetrics(registry),
                 acceptingPlayers,
                 cluster::getProtocolVersion,
+                this::getSeatBudgetUsage,
                 () -> MemoryLimits.DEFAULT.openQuestionBytes() / Math.max(1, replicas.size()));
+        Gauge.builder("fairbuzz.seat.budget.usage", this::getSeatBudgetUsage)
+                .description("The seats of this node's replicas as a fraction of their limit")
+                .register(registry);
         Gauge.builder(
                         "fairbuzz.shard.queue.depth",
                         () -> replicas.values().stream()
@@ -134,5 +138,12 @@ public final class ShardHost implements AutoCloseable {
     public synchronized void close() {
         List.copyOf(replicas.keySet())
                 .forEach(shard -> requireNonNull(replicas.remove(shard)).close());
+    }
+
+    private double getSeatBudgetUsage() {
+        return replicas.values().stream()
+                        .mapToDouble(hosted -> hosted.getActivity().seatCount())
+                        .sum()
+                / (double) MemoryLimits.MAX_SEAT_COUNT;
     }
 }
