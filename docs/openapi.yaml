@@ -887,6 +887,7 @@ components:
         player_count: {type: integer}
         disk_free_bytes: {type: [integer, "null"], format: int64}
         disk_total_bytes: {type: [integer, "null"], format: int64}
+        remote_player_count: {type: [integer, "null"], description: "Connections whose room has its primary on another node."}
         lag_ms: {type: [integer, "null"],
           description: "The node's mean delay from a last answer to its ruling in the latest burst, if within a minute."}
         share_percent: {type: [integer, "null"], description: "The node's share of the players: 100, or less if it is slow."}

@@ -64,6 +64,7 @@ record HostedServices(
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         return new LoadReport(
                 isReady.getAsBoolean(),
+                clientPort.isDone() ? clientPort.join().getPlayerMover().getConnectionCounts() : Map.of(),
                 clientPort.isDone() ? clientPort.join().getPlayerMover().getMovableCounts() : Map.of(),
                 lagMeter.measureLag(nowMillis),
                 syncMeter.measureSyncMillis(nowMillis));

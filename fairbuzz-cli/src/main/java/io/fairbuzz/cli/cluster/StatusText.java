@@ -22,6 +22,7 @@ final class StatusText {
                 "REPLICAS",
                 "LEADS",
                 "PLAYERS",
+                "REMOTE",
                 "SHARE",
                 "LAG",
                 "DISK FREE",
@@ -35,6 +36,7 @@ final class StatusText {
                         node.replicaCount(),
                         node.leaderCount(),
                         node.playerCount(),
+                        Objects.requireNonNullElse(node.remotePlayerCount(), "-"),
                         node.sharePercent() == null ? "-" : node.sharePercent() + "%",
                         node.lagMs() == null ? "-" : node.lagMs() + " ms",
                         node.diskFreeBytes() == null

@@ -34,6 +34,7 @@ public record ClusterStatus(
      * @param state {@code up}, {@code starting}, {@code draining}, {@code drained}, {@code down}, {@code unreachable} (no
      *     reply to a probe, but not yet marked down) or {@code unknown} (not probed)
      * @param playerCount players connected to this node's gateway
+     * @param remotePlayerCount those of them whose room has its primary on another node
      * @param lagMs the mean time that this node added between a room's last answer and its ruling in the latest burst; null without one in the last minute
      * @param sharePercent the node's share of the players: 100, or less if it is slow
      */
@@ -48,6 +49,7 @@ public record ClusterStatus(
             int playerCount,
             @Nullable Long diskFreeBytes,
             @Nullable Long diskTotalBytes,
+            @Nullable Integer remotePlayerCount,
             @Nullable Integer lagMs,
             @Nullable Integer sharePercent) {}
 

@@ -8,14 +8,16 @@ import org.jspecify.annotations.Nullable;
  * A node's measurements of its own load.
  *
  * @param acceptingPlayers whether the client port is open and the warm-up has finished
- * @param movablePlayerCounts by shard, the connections that the gateway can ask to move
+ * @param playerCounts the gateway's connections, by shard
+ * @param movablePlayerCounts those that the gateway can ask to move
  * @param lag null if the node has had no burst of answers recently
  * @param logSyncMillis the recent duration of a durable log write
  */
 public record LoadReport(
         boolean acceptingPlayers,
+        Map<Integer, Integer> playerCounts,
         Map<Integer, Integer> movablePlayerCounts,
         LagMeter.@Nullable Sample lag,
         int logSyncMillis) {
-    static final LoadReport EMPTY = new LoadReport(false, Map.of(), null, 0);
+    static final LoadReport EMPTY = new LoadReport(false, Map.of(), Map.of(), null, 0);
 }

@@ -245,6 +245,14 @@ final class StatusBuilder {
         }
     }
 
+    private static int countRemotePlayers(Heartbeat heartbeat) {
+        Map<Integer, Integer> playerCounts = new HashMap<>(heartbeat.load().playerCounts());
+        heartbeat.replicas().stream()
+                .filter(ReplicaReport::leader)
+                .forEach(report -> playerCounts.remove(report.shard()));
+        return playerCounts.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
     private NodeStatus describeNode(Member member) {
         String nodeId = member.nodeId();
         Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
@@ -276,6 +284,7 @@ final class StatusBuilder {
                 playerCount,
                 heartbeat == null ? null : heartbeat.disk().freeBytes(),
                 heartbeat == null ? null : heartbeat.disk().totalBytes(),
+                heartbeat == null ? null : countRemotePlayers(heartbeat),
                 lag == null ? null : lag.lagMillis(),
                 (int) Math.round(100 * member.getWeight()));
     }

@@ -73,6 +73,7 @@ final class MovableRooms {
             if (movableConnections.remove(connection)) {
                 mover.addMovableCount(shard, -1);
             }
+            mover.addConnectionCount(shard, -1);
             if (--connectionCount == 0) {
                 rooms.remove(roomId);
             }
@@ -100,6 +101,7 @@ final class MovableRooms {
     Room addConnection(Connection connection) {
         Room room = rooms.computeIfAbsent(connection.getIdentity().roomId(), Room::new);
         room.peakConnectionCount = Math.max(room.peakConnectionCount, ++room.connectionCount);
+        mover.addConnectionCount(room.shard, 1);
         if (mover.isMovable(connection.getIdentity())) {
             room.movableConnections.add(connection);
             mover.addMovableCount(room.shard, 1);

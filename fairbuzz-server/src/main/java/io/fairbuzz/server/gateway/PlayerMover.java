@@ -57,6 +57,7 @@ public final class PlayerMover {
 
     final LongSupplier clock;
     private final List<Order> orders = new CopyOnWriteArrayList<>();
+    private final Map<Integer, Integer> connectionCounts = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> movableCounts = new ConcurrentHashMap<>();
     private final Map<PlayerIdentity, Integer> recentMoveCounts = new HashMap<>();
     private long historyStartMicros;
@@ -71,6 +72,11 @@ public final class PlayerMover {
     /** Asks up to {@code playerCount} players of {@code shard}, at least 1, to join {@code endpoint} within the next seconds. */
     public void movePlayers(int shard, String endpoint, int playerCount, boolean toPrimary) {
         orders.add(new Order(shard, endpoint, playerCount, toPrimary, clock.getAsLong()));
+    }
+
+    /** Returns, by shard, the number of welcomed connections. */
+    public Map<Integer, Integer> getConnectionCounts() {
+        return Map.copyOf(connectionCounts);
     }
 
     /** Returns, by shard, the number of connections that can be asked to move. */
@@ -91,8 +97,16 @@ public final class PlayerMover {
         return orders;
     }
 
+    void addConnectionCount(int shard, int increment) {
+        addCount(connectionCounts, shard, increment);
+    }
+
     void addMovableCount(int shard, int increment) {
-        movableCounts.merge(shard, increment, (count, added) -> count + added == 0 ? null : count + added);
+        addCount(movableCounts, shard, increment);
+    }
+
+    private static void addCount(Map<Integer, Integer> counts, int shard, int increment) {
+        counts.merge(shard, increment, (count, added) -> count + added == 0 ? null : count + added);
     }
 
     synchronized boolean isMovable(PlayerIdentity identity) {

@@ -50,7 +50,8 @@ final class FakeCluster extends StaticCluster {
                 3,
                 hasControlLeader ? "n0" : null,
                 List.of("n0"),
-                List.of(new ClusterStatus.NodeStatus("n0", "http://n0", "n0", "zone", "up", 1, 1, 0, 1L, 2L, 12, 100)),
+                List.of(new ClusterStatus.NodeStatus(
+                        "n0", "http://n0", "n0", "zone", "up", 1, 1, 0, 1L, 2L, 0, 12, 100)),
                 List.of(new ClusterStatus.ShardStatus(
                         0, "healthy", "n0", false, 0, List.of(new ClusterStatus.ReplicaStatus("n0", "leader", 0L)))),
                 List.of()));

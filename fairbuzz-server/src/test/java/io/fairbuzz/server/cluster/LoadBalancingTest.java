@@ -16,11 +16,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadBalancingTest {
-    private static final int NODE_COUNT = 16;
+    private static final int CLUSTER_SIZE = 16;
     private static final int SHARE = 3_900;
     private static final int ROUND_SECONDS = 20;
 
-    private final PlannerFixture cluster = PlannerFixture.formCluster(NODE_COUNT);
+    private final PlannerFixture cluster = PlannerFixture.formCluster(CLUSTER_SIZE);
     private final Random random = new Random(1);
     private int roundCount;
 
@@ -88,14 +88,14 @@ class LoadBalancingTest {
 
     @Test
     void returnsPlayersToTheirPrimariesAtALimitedPaceAlthoughEveryNodeIsFull() {
-        cluster.map.shardIds.forEach(shard -> cluster.addPlayers(getLeader((shard + 1) % NODE_COUNT), shard, SHARE));
+        cluster.map.shardIds.forEach(shard -> cluster.addPlayers(getLeader((shard + 1) % CLUSTER_SIZE), shard, SHARE));
 
         cluster.runSeconds(6);
-        assertThat(cluster.movedPlayerCount).isEqualTo(NODE_COUNT * PlayerMovePlan.MAX_JOIN_COUNT);
+        assertThat(cluster.movedPlayerCount).isEqualTo(CLUSTER_SIZE * PlayerMovePlan.MAX_JOIN_COUNT);
         cluster.runSeconds(ROUND_SECONDS);
 
         assertThat(computeLocalFraction()).isEqualTo(1);
-        assertThat(cluster.movedPlayerCount).isEqualTo(NODE_COUNT * SHARE);
+        assertThat(cluster.movedPlayerCount).isEqualTo(CLUSTER_SIZE * SHARE);
     }
 
     @Test
@@ -173,7 +173,7 @@ class LoadBalancingTest {
         cluster.logSyncMillis = 1_300;
         cluster.runSeconds(1);
 
-        assertThat(cluster.getStatus().risks()).hasSize(NODE_COUNT).allMatch(risk -> risk.contains("takes 1300 ms"));
+        assertThat(cluster.getStatus().risks()).hasSize(CLUSTER_SIZE).allMatch(risk -> risk.contains("takes 1300 ms"));
     }
 
     @ParameterizedTest
@@ -201,7 +201,7 @@ class LoadBalancingTest {
 
     private List<Integer> placeSmallRooms() {
         return Stream.generate(() -> RoomIds.parseShard(placeRoom(1)))
-                .limit(NODE_COUNT)
+                .limit(CLUSTER_SIZE)
                 .toList();
     }
 

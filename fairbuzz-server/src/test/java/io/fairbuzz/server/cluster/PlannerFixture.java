@@ -167,7 +167,12 @@ final class PlannerFixture {
                         countPlayers(nodeId),
                         disk,
                         reports.getOrDefault(nodeId, List.of()),
-                        new LoadReport(true, Map.copyOf(getConnections(nodeId)), lags.get(nodeId), logSyncMillis),
+                        new LoadReport(
+                                true,
+                                Map.copyOf(getConnections(nodeId)),
+                                Map.copyOf(getConnections(nodeId)),
+                                lags.get(nodeId),
+                                logSyncMillis),
                         List.of(),
                         null)));
     }
