@@ -78,6 +78,7 @@
  */
 
 /** @typedef {AnswerReport & {player_id: string, correct?: boolean}} PlayerAnswer */
+/** @typedef {{player_id: string, reaction_us: number}} LateAnswer It arrived after the ruling, and would have won. */
 /** @typedef {{voided: boolean, winner: string | null, winner_flags: string[], winner_verified: boolean}} Verdict */
 
 /**
@@ -87,7 +88,7 @@
 
 /**
  * @typedef {QuestionId & Verdict & {digest: string, close_reason: string, ranked_count: number,
- *   winner_entry: RankingEntry | null, judgements: Judgement[]}} Outcome
+ *   winner_entry: RankingEntry | null, judgements: Judgement[], late_winners?: LateAnswer[]}} Outcome
  */
 
 /** @typedef {QuestionId & Omit<Verdict, 'winner'> & {winner?: string, digest: string, close_reason: string}} FeedOutcome */
@@ -97,6 +98,7 @@
  * @typedef {{position: number, room_id: string} & (
  *   ({type: 'ruling'} & FeedOutcome)
  *   | ({type: 'judgement', previous_winner?: string, judgement: Judgement} & FeedOutcome)
+ *   | {type: 'late_winner', question: number, digest: string, late_answer: LateAnswer}
  *   | {type: 'room_closed'} | {type: 'room_deleted'} | {type: 'erased', question: number})} FeedEvent
  */
 

@@ -32,8 +32,7 @@ class MutationTest {
                 "stepTimer.scheduleNoLaterThan(driver.runStep(now));",
                 """
     $0 if (driver.getProposedRanking() != null) {
-        closedQuestions.publishRuling(driver.getProposedRanking(), driver.round.getCommitted().getSettings(),
-                roster.listMembers()).runStep(Integer.MAX_VALUE);
+        closedQuestions.publishRuling(driver.getProposedRanking(), roster.listMembers()).runStep(Integer.MAX_VALUE);
     }""",
                 "P1_RULING_IS_COMMITTED_BEFORE_SHOWN"),
         ACCEPT_CONFLICTING_RETRY(

@@ -190,7 +190,10 @@ class StorageScaleIT {
                     false,
                     false,
                     false,
-                    new ProbeEvidence(random.nextLong(15_000, 100_000), Durations.UNKNOWN));
+                    new ProbeEvidence(random.nextLong(15_000, 100_000), Durations.UNKNOWN),
+                    0,
+                    false,
+                    false);
             state.applyRecord(new LogRecord.BindAnswer(
                     roomId,
                     round,

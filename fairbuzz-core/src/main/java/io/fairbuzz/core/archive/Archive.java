@@ -87,6 +87,10 @@ public final class Archive {
         return rooms;
     }
 
+    public LateWinnerStore getLateWinners() {
+        return new LateWinnerStore(store);
+    }
+
     public RosterStore getRoster() {
         return roster;
     }

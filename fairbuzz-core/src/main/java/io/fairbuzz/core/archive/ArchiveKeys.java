@@ -22,6 +22,7 @@ final class ArchiveKeys {
     private static final byte ROOM_CLAIM = 11;
     private static final byte EXPIRY = 12;
     private static final byte RETENTION_CLOCK = 13;
+    private static final byte LATE_WINNER = 30;
 
     /** Exported last, so that a backup which lacks part of a room because of its deletion has the tombstone. */
     private static final byte TOMBSTONE = 125;
@@ -30,8 +31,8 @@ final class ArchiveKeys {
     private static final byte LIVE_STATE = 127;
 
     /** The prefixes of a room's data. The room ID follows each of them. */
-    private static final List<Byte> ROOM_DATA =
-            List.of(ROOM, HEADER, LATE_ANSWER, RESULTS, INDEX, DEPARTURE, QUESTION_BODY, JUDGEMENT, PLAYER);
+    private static final List<Byte> ROOM_DATA = List.of(
+            ROOM, HEADER, LATE_ANSWER, RESULTS, INDEX, DEPARTURE, QUESTION_BODY, JUDGEMENT, PLAYER, LATE_WINNER);
 
     static final KeyRange ROOMS = KeyRange.ofPrefix(ROOM);
     static final KeyRange EXPIRIES = KeyRange.ofPrefix(EXPIRY);
@@ -67,6 +68,28 @@ final class ArchiveKeys {
         return startQuestionKey(LATE_ANSWER, roomId, question)
                 .writeString(playerId)
                 .toByteArray();
+    }
+
+    static KeyRange createLateAnswerRange(String roomId, int question) {
+        return KeyRange.ofPrefix(startQuestionKey(LATE_ANSWER, roomId, question).toByteArray());
+    }
+
+    static String parseLatePlayerId(byte[] lateAnswerKey) {
+        BinaryReader reader = new BinaryReader(lateAnswerKey);
+        reader.readByte();
+        reader.readString();
+        reader.readInt();
+        return reader.readString();
+    }
+
+    static byte[] createLateWinnerKey(String roomId, int question, int sequence) {
+        return startQuestionKey(LATE_WINNER, roomId, question)
+                .writeByte(sequence)
+                .toByteArray();
+    }
+
+    static KeyRange createLateWinnerRange(String roomId, int question) {
+        return KeyRange.ofPrefix(startQuestionKey(LATE_WINNER, roomId, question).toByteArray());
     }
 
     static byte[] createResultsKey(String roomId, int question, int page) {

@@ -7,8 +7,8 @@ import io.fairbuzz.core.codec.Encodable;
 /**
  * What one feed position refers to. It holds nothing that a deletion must erase.
  *
- * @param question 0 unless it is a ruling or judgement
- * @param sequence the judgement's, or 0
+ * @param question 0 for a room event
+ * @param sequence that of the judgement or late winner, or 0
  */
 public record FeedItem(Type type, String roomId, int question, int sequence) implements Encodable {
     /** The lowercase name is public; the ordinal is stored. */
@@ -16,7 +16,8 @@ public record FeedItem(Type type, String roomId, int question, int sequence) imp
         RULING,
         JUDGEMENT,
         ROOM_CLOSED,
-        ROOM_DELETED
+        ROOM_DELETED,
+        LATE_WINNER
     }
 
     /** A stored value of format 1 is a ruling, and ends after {@code question}. */

@@ -62,6 +62,15 @@ public final class BinaryReader {
         return (int) value;
     }
 
+    /** Skips the marker of {@link BinaryWriter#writeExtensionMarker} if it is next, and returns whether it was. */
+    public boolean skipExtensionMarker() {
+        int start = offset;
+        if (readLong() != BinaryWriter.EXTENSION_MARKER) {
+            offset = start;
+        }
+        return offset > start;
+    }
+
     /** Reads a format version and throws unless it is {@code supportedVersion}. */
     public BinaryReader requireVersion(String formatName, int supportedVersion) {
         int version = readByte();

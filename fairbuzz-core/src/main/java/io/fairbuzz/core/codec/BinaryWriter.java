@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A growable buffer for the binary format of log entries, stored records and node messages. */
 public final class BinaryWriter {
+    static final long EXTENSION_MARKER = -1;
+
     /** A value that can append its binary form to a writer. */
     public interface Writable {
         void write(BinaryWriter writer);
@@ -46,6 +48,11 @@ public final class BinaryWriter {
     @SuppressWarnings("EnumOrdinal")
     public BinaryWriter writeEnum(@Nullable Enum<?> value) {
         return writeNumber(value == null ? -1 : value.ordinal());
+    }
+
+    /** Announces fields that an earlier format lacks. Valid only where that format has a number that is never negative. */
+    public BinaryWriter writeExtensionMarker() {
+        return writeNumber(EXTENSION_MARKER);
     }
 
     public BinaryWriter writeBytes(byte[] value) {

@@ -1,19 +1,46 @@
 package io.fairbuzz.core.gateway;
 
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.timing.DelayFlags;
+import io.fairbuzz.core.timing.RemoteReading;
+import io.fairbuzz.core.timing.Timeouts;
+
 /** One question of one room, as a gateway knows it. */
 final class GatewayQuestion {
     final SharedPrompt prompt;
     final long receivedAt;
+
+    /** Precedes the question's first prompt on any gateway; {@link RemoteReading#NONE} before protocol version 3. */
+    final long fanOutStartedAt;
+
+    /** Precedes this gateway's first prompt. */
+    long firstSentAt = Timeouts.NEVER;
+
+    /** The collection limit. */
     long cutoffMicros;
+
+    /** For how long after its prompt a connection must not be told {@link #cutoffMicros}. */
+    long cutoffHoldMicros;
     /** The groups of its prompts that wait to be sent. */
     int queuedGroupCount;
 
     boolean closed;
 
-    GatewayQuestion(SharedPrompt prompt, long receivedAt) {
+    GatewayQuestion(SharedPrompt prompt, long receivedAt, long fanOutStartedAt) {
         this.prompt = prompt;
         this.receivedAt = receivedAt;
+        this.fanOutStartedAt = fanOutStartedAt;
         this.cutoffMicros = prompt.answerWindowMicros();
+    }
+
+    /** Returns the longest possible time from the start of the fan-out to {@code time}, or {@link Durations#UNKNOWN}. */
+    long getFanOutDelayMicros(long time) {
+        return fanOutStartedAt == RemoteReading.NONE ? Durations.UNKNOWN : Math.max(0, time - fanOutStartedAt);
+    }
+
+    /** The time for which this gateway then queues a prompt is no stall. */
+    boolean wasStalled() {
+        return getFanOutDelayMicros(receivedAt) > DelayFlags.MAX_PROMPT_TRANSIT_MICROS;
     }
 
     int getNumber() {

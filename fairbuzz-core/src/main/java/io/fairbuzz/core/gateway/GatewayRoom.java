@@ -11,10 +11,11 @@ final class GatewayRoom {
     @Nullable
     GatewayQuestion question;
 
-    void lowerCutoff(int number, long cutoffMicros) {
+    void lowerCutoff(int number, long cutoffMicros, long holdMicros) {
         GatewayQuestion current = question;
         if (current != null && current.getNumber() == number && cutoffMicros < current.cutoffMicros) {
             current.cutoffMicros = cutoffMicros;
+            current.cutoffHoldMicros = holdMicros;
             sessions.forEach(session -> session.deliverCutoff(current));
         }
     }

@@ -29,6 +29,9 @@ final class PromptDelivery {
     /** The ping after the cutoff, whose pong follows any timely answer, or 0. */
     int cutoffPingId;
 
+    /** The last cutoff that the connection was sent, or the answer window. */
+    long sentCutoffMicros;
+
     private final ConnectionProber prober;
     private final Kind kind;
     private final long sentEarliest;
@@ -48,6 +51,18 @@ final class PromptDelivery {
         this.sentLatest = sentLatest;
         this.windowStartedAt = sentLatest;
         this.precedingPingId = prober.getLastPingId();
+        this.sentCutoffMicros = question.prompt.answerWindowMicros();
+        question.firstSentAt = Math.min(question.firstSentAt, sentEarliest);
+    }
+
+    /** Returns when the connection is to be sent the question's cutoff, or {@link Timeouts#NEVER} if it needs none. */
+    long getCutoffFrameTime() {
+        return question.cutoffMicros == sentCutoffMicros || question.closed ? Timeouts.NEVER : getHoldEndTime();
+    }
+
+    /** The round trip of a resumed connection counts from the opening, so its own prompt does not matter. */
+    private long getHoldEndTime() {
+        return (kind == Kind.RESUMED ? question.receivedAt : sentLatest) + question.cutoffHoldMicros;
     }
 
     boolean isAwaited() {
@@ -89,8 +104,10 @@ final class PromptDelivery {
     }
 
     long getCutoffPingTime() {
-        return question.cutoffMicros
-                + Math.max(windowStartedAt, sentLatest + Math.min(allowanceMicros, Timeouts.CUTOFF_PING_DELAY_MICROS));
+        long startedAt =
+                Math.max(windowStartedAt, sentLatest + Math.min(allowanceMicros, Timeouts.CUTOFF_PING_DELAY_MICROS));
+        // The ping would reveal the cutoff, as its frame does.
+        return Math.max(startedAt + question.cutoffMicros, getHoldEndTime());
     }
 
     /** Returns whether the client has answered a ping after holding the prompt past its deadline, which no disturbance can explain. */
@@ -124,6 +141,9 @@ final class PromptDelivery {
                         prober.controlPings.getUsualRoundTripMicros(),
                         sole && provedUntil > acknowledgedAt ? provedUntil - acknowledgedAt : Durations.UNKNOWN),
                 kind == Kind.RESUMED,
-                clock.hasStoppedSince(sentEarliest) || pathUnproved);
+                clock.hasStoppedSince(sentEarliest) || pathUnproved,
+                sentEarliest - question.firstSentAt,
+                question.getFanOutDelayMicros(sentEarliest),
+                question.wasStalled());
     }
 }

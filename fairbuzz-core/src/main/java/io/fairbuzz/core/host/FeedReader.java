@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.LateWinner;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
@@ -37,17 +38,21 @@ final class FeedReader {
     private ListedEvent readEvent(long position) {
         FeedItem item = archive.readFeedItem(position);
         if (item.question() == 0 || archive.getRooms().isDeleted(item.roomId())) {
-            return new ListedEvent(position, item, null, null, null, null);
+            return new ListedEvent(position, item, null, null, null, null, null);
         }
         RulingHeader header = requireNonNull(archive.findRuling(item.roomId(), item.question()));
         if (item.type() == FeedItem.Type.RULING) {
-            return new ListedEvent(position, item, header, archive.readRuledOutcome(header), null, null);
+            return new ListedEvent(position, item, header, archive.readRuledOutcome(header), null, null, null);
+        }
+        if (item.type() == FeedItem.Type.LATE_WINNER) {
+            LateWinner late = archive.getLateWinners().readWinner(item.roomId(), item.question(), item.sequence());
+            return new ListedEvent(position, item, header, null, null, null, late);
         }
         StoredJudgement judgement = archive.readJudgement(item.roomId(), item.question(), item.sequence());
         QuestionOutcome previous = item.sequence() == 1
                 ? archive.readRuledOutcome(header)
                 : requireNonNull(archive.readJudgement(item.roomId(), item.question(), item.sequence() - 1)
                         .outcome());
-        return new ListedEvent(position, item, header, judgement.outcome(), judgement, previous.getWinnerId());
+        return new ListedEvent(position, item, header, judgement.outcome(), judgement, previous.getWinnerId(), null);
     }
 }

@@ -14,6 +14,9 @@ public interface PrimaryControl {
     /** Rules the room's open question without a winner, unless it is being ruled already. */
     void voidOpenQuestion(String roomId, int question);
 
+    /** Reports a committed disqualification from a question that has no ruling yet. */
+    void recordDisqualification(String roomId, int question, String playerId);
+
     /** Ends the connections of a player or spectator, and proposes the release of the seat. */
     void removePlayer(String roomId, String playerId, boolean banned);
 

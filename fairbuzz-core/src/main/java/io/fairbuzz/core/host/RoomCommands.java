@@ -154,8 +154,9 @@ public final class RoomCommands {
         RulingHeader header = archive.findRuling(room.getId(), request.question());
         if (header == null && judgement.playerId() == null) {
             primary.voidOpenQuestion(room.getId(), request.question());
-        } else if (header
-                != null) { // Also for a retry, because the previous primary may have failed before its announcement.
+        } else if (header == null) {
+            primary.recordDisqualification(room.getId(), request.question(), requireNonNull(judgement.playerId()));
+        } else { // Also for a retry, because the previous primary may have failed before its announcement.
 
             primary.announceOutcome(room.getId(), request.question());
         }

@@ -8,6 +8,7 @@ import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.timing.DelayFlags;
@@ -41,6 +42,13 @@ public final class Judgements {
                 .filter(judgement -> Objects.equals(judgement.playerId(), playerId))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns the outcome of the ruling {@code header} after the completed {@code judgements}. */
+    public static QuestionOutcome findOutcome(Archive archive, RulingHeader header, List<StoredJudgement> judgements) {
+        return judgements.isEmpty()
+                ? archive.readRuledOutcome(header)
+                : requireNonNull(judgements.getLast().outcome());
     }
 
     /** Returns whether the player had a seat at the opening of the question, or has a bound answer. */
@@ -87,14 +95,13 @@ public final class Judgements {
 
     private StoredJudgement completeJudgement(
             RulingHeader header, List<StoredJudgement> earlier, StoredJudgement judgement) {
-        QuestionOutcome outcome = earlier.isEmpty()
-                ? archive.readRuledOutcome(header)
-                : requireNonNull(earlier.getLast().outcome());
+        QuestionOutcome outcome = findOutcome(archive, header, earlier);
         RankingEntry winner = outcome.winner();
+        boolean replacesWinner = winner != null && winner.playerId().equals(judgement.playerId());
         if (judgement.playerId() == null) {
             outcome = QuestionOutcome.VOID;
-        } else if (winner != null && winner.playerId().equals(judgement.playerId())) {
-            outcome = findNextWinner(header, winner.rank(), collectDisqualified(earlier));
+        } else if (replacesWinner) {
+            outcome = findNextWinner(header, requireNonNull(winner).rank(), collectDisqualified(earlier));
         }
         StoredJudgement completed =
                 new StoredJudgement(judgement.sequence(), judgement.playerId(), judgement.reason(), outcome);
@@ -102,6 +109,9 @@ public final class Judgements {
         int question = header.summary().question();
         archive.putJudgement(roomId, question, completed);
         feed.appendItem(new FeedItem(FeedItem.Type.JUDGEMENT, roomId, question, completed.sequence()));
+        if (replacesWinner) {
+            LateWinners.load(archive, header).reportStoredAnswers(feed);
+        }
         return completed;
     }
 
@@ -111,33 +121,47 @@ public final class Judgements {
             return new QuestionOutcome(false, null, false);
         }
         PlayerResult runnerUp = findQualifyingResult(header, winner.rank(), disqualified);
+        // Players were told to pass at the limit, so an answer past it may have had a faster rival.
+        long limitMicros =
+                Math.max(header.summary().cutoffMicros(), header.evidence().collectionLimitMicros());
         long nextReactionMicros = runnerUp == null
-                ? header.summary().cutoffMicros()
-                : runnerUp.toRankingEntry().reactionMicros();
+                ? limitMicros
+                : Math.min(limitMicros, runnerUp.toRankingEntry().reactionMicros());
+        JudgedAnswer judged = requireNonNull(winner.judged());
+        if (winner.rank() > header.summary().rankedCount()) {
+            long marginMicros = Math.max(0, nextReactionMicros - judged.answer().reactionMicros());
+            judged = judged.withUnexplainedDelay(
+                    DelayFlags.isFlagged(DelayFlags.computeUnexplainedMicros(judged), marginMicros));
+        }
         CloseEvidence.Reason closeReason = header.summary().closeReason();
         boolean verified = closeReason != null
                 && closeReason != CloseEvidence.Reason.TIME_LIMIT
-                && DelayFlags.isVerified(requireNonNull(winner.judged()), nextReactionMicros);
-        return new QuestionOutcome(false, winner.toRankingEntry(), verified);
+                && DelayFlags.isVerified(judged, nextReactionMicros);
+        return new QuestionOutcome(false, winner.withRank(winner.rank(), judged).toRankingEntry(), verified);
     }
 
+    /** An accepted answer past the cutoff continues the ranks, if the ruling has a collection limit. */
     private @Nullable PlayerResult findQualifyingResult(RulingHeader header, int afterRank, Set<String> disqualified) {
-        for (int offset = afterRank;
-                offset < header.summary().rankedCount();
-                offset += SCAN_ENTRY_COUNT - offset % SCAN_ENTRY_COUNT) {
-            for (PlayerResult result :
-                    archive.readResults(header, offset, SCAN_ENTRY_COUNT - offset % SCAN_ENTRY_COUNT)) {
-                if (result.rank() > 0
-                        && !Boolean.FALSE.equals(result.correct())
-                        && !disqualified.contains(result.playerId())) {
-                    return result;
+        int maxRank = header.evidence().hasCollectionLimit()
+                ? header.resultCount()
+                : header.summary().rankedCount();
+        for (int rank = afterRank; rank < maxRank; ) {
+            for (PlayerResult result : archive.readResults(
+                    header, rank, Math.min(maxRank - rank, SCAN_ENTRY_COUNT - rank % SCAN_ENTRY_COUNT))) {
+                rank++;
+                JudgedAnswer judged = result.judged();
+                if (judged == null || judged.refusal() != null) {
+                    return null;
+                }
+                if (!Boolean.FALSE.equals(result.correct()) && !disqualified.contains(result.playerId())) {
+                    return result.withRank(rank, judged);
                 }
             }
         }
         return null;
     }
 
-    private static Set<String> collectDisqualified(List<StoredJudgement> judgements) {
+    public static Set<String> collectDisqualified(List<StoredJudgement> judgements) {
         return judgements.stream()
                 .map(StoredJudgement::playerId)
                 .filter(Objects::nonNull)

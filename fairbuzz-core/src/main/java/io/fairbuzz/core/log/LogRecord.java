@@ -69,6 +69,11 @@ public sealed interface LogRecord extends Encodable {
      */
     record BindAnswer(String roomId, int question, String playerId, JudgedAnswer judged) implements LogRecord {
         @Override
+        public int getProtocolVersion() {
+            return judged.evidence().hasPromptDelay() ? 3 : BASE_PROTOCOL_VERSION;
+        }
+
+        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(6)
                     .writeString(roomId)
@@ -109,6 +114,11 @@ public sealed interface LogRecord extends Encodable {
             CloseEvidence evidence,
             int format)
             implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return evidence.hasCollectionLimit() ? 3 : BASE_PROTOCOL_VERSION;
+        }
+
         static Ruling read(BinaryReader reader, int format) {
             return new Ruling(
                     reader.readString(),

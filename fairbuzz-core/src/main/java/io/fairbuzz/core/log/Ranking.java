@@ -57,11 +57,6 @@ public final class Ranking implements QuestionResults {
         return shared;
     }
 
-    /** Returns {@link Long#MAX_VALUE} if nobody won. */
-    public long getWinnerReactionMicros() {
-        return shared.winner() == null ? Long.MAX_VALUE : shared.winner().reactionMicros();
-    }
-
     /** Each access decodes its element. */
     @Override
     public List<PlayerResult> getResults() {

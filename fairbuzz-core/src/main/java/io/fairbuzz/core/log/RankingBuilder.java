@@ -112,7 +112,7 @@ public final class RankingBuilder {
 
     /** Finds the flags and the winner. In format 1, each answer was flagged when it was bound. */
     private void judgeMargins() {
-        long nextReactionMicros = question.getCutoffMicros();
+        long nextReactionMicros = findReactionPastCutoff();
         long runnerUpReactionMicros = nextReactionMicros;
         int winnerIndex = -1;
         for (int position = rankedCount - 1; position >= 0; position--) {
@@ -139,6 +139,23 @@ public final class RankingBuilder {
         }
     }
 
+    /** Returns the fastest correct reaction time that is not ranked, at most the collection limit. */
+    private long findReactionPastCutoff() {
+        int position = rankedCount;
+        while (position < order.length && answers.isIncorrect(order[position])) {
+            position++;
+        }
+        long limitMicros = question.getCollectionLimitMicros();
+        return position == order.length
+                ? limitMicros
+                : Math.min(limitMicros, answers.getReactionMicros(order[position]));
+    }
+
+    /** Of equal reaction times, the one with the lower unsigned hash ranks first. */
+    static byte[] computeTieHash(String roomId, int question, String playerId) {
+        return Sha256.hashText(roomId + ":" + question + ":" + playerId);
+    }
+
     /** Collects a run of equal accepted reaction times, and sorts it by hash at its last {@code position}. */
     private void breakTie(int position) {
         int reactionMicros = answers.getReactionMicros(order[position]);
@@ -149,7 +166,7 @@ public final class RankingBuilder {
             return;
         }
         String playerId = answers.readParticipant(order[position]).playerId();
-        tiedIndexes.put(Sha256.hashText(roomId + ":" + question.getNumber() + ":" + playerId), order[position]);
+        tiedIndexes.put(computeTieHash(roomId, question.getNumber(), playerId), order[position]);
         if (!tiesWithNext) {
             int target = position + 1 - tiedIndexes.size();
             for (int index : tiedIndexes.values()) {

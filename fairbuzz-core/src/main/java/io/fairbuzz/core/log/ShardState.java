@@ -279,12 +279,17 @@ public final class ShardState {
         if (question != null) {
             return question.bindAnswer(answer.playerId(), answer.judged());
         }
+        Room room = findRoom(answer.roomId());
         if (answer.judged().refusal() != RefusalReason.LATE
-                || findRoom(answer.roomId()) == null
+                || room == null
                 || archive.findLateAnswer(answer.roomId(), answer.question(), answer.playerId()) != null) {
             return false;
         }
         archive.putLateAnswer(answer.roomId(), answer.question(), answer.playerId(), answer.judged());
+        RulingHeader header = archive.findRuling(answer.roomId(), answer.question());
+        if (header != null && !room.isClosed()) {
+            LateWinners.load(archive, header).reportAnswer(answer.playerId(), answer.judged(), feed);
+        }
         return true;
     }
 

@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param predictedDelayMillis the delay estimate at the answer's arrival, before clamping
  * @param allowanceMillis the link delay for which the room would have waited
  * @param pauseMillis how long the connection's clock was stopped between prompt and answer
- * @param unexplainedDelayMillis the wall round trip less the reaction time and the usual round trip
+ * @param unexplainedDelayMillis the wall round trip less the reaction time and the usual round trip, plus a stalled prompt's delay
  * @param reconnected whether the player joined again after the question had opened
  * @param failover whether a disturbance touched the player between opening and verdict
  * @param unexplainedDelay whether the answer's rank rests on unexplained time; the ruling sets it
  * @param probes null for an answer that was stored in format 1
+ * @param promptDelayMillis the longest possible time from the room's first prompt to the start of the wall round trip,
+ *     rounded up; {@link Durations#UNKNOWN} before protocol version 3, which also lacks the following fields
+ * @param promptStalled whether a fault kept the question from the player's gateway
+ * @param disqualified whether the answer was bound after the player's disqualification
  */
 public record AnswerEvidence(
         long maxRoundTripMicros,
@@ -32,10 +36,29 @@ public record AnswerEvidence(
         boolean reconnected,
         boolean failover,
         boolean unexplainedDelay,
-        @Nullable ProbeEvidence probes)
+        @Nullable ProbeEvidence probes,
+        long promptDelayMillis,
+        boolean promptStalled,
+        boolean disqualified)
         implements Encodable {
     private static final String UNEXPLAINED_DELAY = "unexplained_delay";
     private static final String UNVERIFIED_ROUND_TRIP = "unverified_round_trip";
+
+    public boolean hasPromptDelay() {
+        return promptDelayMillis != Durations.UNKNOWN;
+    }
+
+    /** Returns the longest possible time from the room's first prompt to the answer, or {@link Durations#UNKNOWN}. */
+    public long getRoomRoundTripMicros() {
+        return maxRoundTripMicros != Durations.UNKNOWN && hasPromptDelay()
+                ? maxRoundTripMicros + promptDelayMillis * 1000
+                : maxRoundTripMicros;
+    }
+
+    /** Returns the part of the prompt delay that counts as unexplained time. */
+    public long getPromptStallMicros() {
+        return promptStalled ? promptDelayMillis * 1000 : 0;
+    }
 
     /** Returns the public flags. The digest covers them, so this mapping is part of the stored format. */
     public static List<String> listFlags(boolean unexplainedDelay, boolean unverifiedRoundTrip) {
@@ -63,7 +86,10 @@ public record AnswerEvidence(
                 reconnected,
                 failover,
                 flagged,
-                probes);
+                probes,
+                promptDelayMillis,
+                promptStalled,
+                disqualified);
     }
 
     public static AnswerEvidence read(BinaryReader reader) {
@@ -79,7 +105,10 @@ public record AnswerEvidence(
                 (bits & 1) != 0,
                 (bits & 2) != 0,
                 (bits & 4) != 0,
-                (bits & 8) != 0 ? ProbeEvidence.read(reader) : null);
+                (bits & 8) != 0 ? ProbeEvidence.read(reader) : null,
+                (bits & 16) != 0 ? reader.readLong() : Durations.UNKNOWN,
+                (bits & 32) != 0,
+                (bits & 64) != 0);
     }
 
     @Override
@@ -87,7 +116,10 @@ public record AnswerEvidence(
         writer.writeByte((reconnected ? 1 : 0)
                         | (failover ? 2 : 0)
                         | (unexplainedDelay ? 4 : 0)
-                        | (probes != null ? 8 : 0))
+                        | (probes != null ? 8 : 0)
+                        | (hasPromptDelay() ? 16 : 0)
+                        | (promptStalled ? 32 : 0)
+                        | (disqualified ? 64 : 0))
                 .writeNumber(maxRoundTripMicros)
                 .writeNumber(minRoundTripMicros)
                 .writeNumber(arrivalMicros)
@@ -97,6 +129,9 @@ public record AnswerEvidence(
                 .writeNumber(unexplainedDelayMillis);
         if (probes != null) {
             writer.writeValue(probes);
+        }
+        if (hasPromptDelay()) {
+            writer.writeNumber(promptDelayMillis);
         }
     }
 }

@@ -29,6 +29,10 @@ public record PlayerResult(
                         passed);
     }
 
+    public PlayerResult withRank(int newRank, JudgedAnswer rankedAnswer) {
+        return new PlayerResult(playerId, eligible, passed, rankedAnswer, newRank, correct);
+    }
+
     /** Requires {@code rank > 0}. */
     public RankingEntry toRankingEntry() {
         Answer answer = requireNonNull(judged).answer();

@@ -2,55 +2,47 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.log.LateWinners;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
-import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
-import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.PrimaryMessage;
 import io.fairbuzz.core.timing.QuestionAge;
-import io.fairbuzz.core.timing.ReactionBounds;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes a room's rulings, and replies to later answers from the frozen records. */
 final class ClosedQuestions {
-    /** What an answer to a question had to beat. */
-    record WinCondition(int question, QuestionSettings settings, long winnerReactionMicros) {}
-
     private final String roomId;
-    private final RoomSettings roomSettings;
+
     private final ShardState state;
     private final CommitPipeline pipeline;
     private final ReplicaEnvironment environment;
-    /** Of the last question that this primary closed. */
-    private @Nullable WinCondition winCondition;
 
     ClosedQuestions(Room committed, ShardState state, CommitPipeline pipeline, ReplicaEnvironment environment) {
         this.roomId = committed.getId();
-        this.roomSettings = committed.getSettings();
+
         this.state = state;
         this.pipeline = pipeline;
         this.environment = environment;
     }
 
     /** Returns the fan-out of a ruling that has just been committed. */
-    FanOut<?> publishRuling(Ranking ranking, QuestionSettings settings, List<Player> members) {
-        winCondition =
-                new WinCondition(ranking.getShared().summary().question(), settings, ranking.getWinnerReactionMicros());
+    FanOut<?> publishRuling(Ranking ranking, List<Player> members) {
         return new FanOut<PrimaryMessage.RulingRecipient>(
                 members,
                 (player, fanOut) -> addRulingRecipients(player, fanOut, ranking),
-                recipients -> new PrimaryMessage.Ruling(ranking.getShared(), recipients));
+                (_, recipients) -> new PrimaryMessage.Ruling(ranking.getShared(), recipients));
     }
 
     /** Replies, and logs a first late answer as evidence. Requires that the records proposed before the answer arrived are committed. */
@@ -72,13 +64,15 @@ final class ClosedQuestions {
                         QuestionAge.createUnknown(0),
                         0,
                         false,
-                        header.evidence().failover());
+                        header.evidence().failover(),
+                        environment.getProtocolVersion() >= 3 ? 0 : Durations.UNKNOWN,
+                        false);
         JudgedAnswer judged = new JudgedAnswer(message.answer(), refusal, evidence);
         pipeline.proposeRecord(new LogRecord.BindAnswer(roomId, message.question(), playerId, judged), effective -> {
             attachment.sendReply(message.submissionId(), refusal);
             if (effective) {
                 environment.observeVerdict(refusal);
-                if (wouldHaveWon(message.question(), judged)) {
+                if (LateWinners.load(archive, header).wouldHaveWon(playerId, judged)) {
                     environment.observeLateWinner();
                 }
             }
@@ -107,18 +101,5 @@ final class ClosedQuestions {
         }
         return Objects.requireNonNullElse(
                 RefusalReason.findParticipationRefusal(result.eligible(), result.passed()), RefusalReason.LATE);
-    }
-
-    private boolean wouldHaveWon(int question, JudgedAnswer late) {
-        if (winCondition == null || winCondition.question() != question) {
-            return false;
-        }
-        Answer answer = late.answer();
-        List<String> correctChoices = winCondition.settings().correctChoices();
-        return answer.reactionMicros() < winCondition.winnerReactionMicros()
-                && (correctChoices == null || (answer.choice() != null && correctChoices.contains(answer.choice())))
-                && ReactionBounds.findViolation(
-                                answer.reactionMicros(), late.evidence(), winCondition.settings(), roomSettings)
-                        == null;
     }
 }

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * Sends a prompt or ruling to a room, in steps so that other rooms do not wait for a large one. It groups the recipients
@@ -18,7 +18,7 @@ final class FanOut<R> {
 
     private final List<Player> players;
     private final BiConsumer<Player, FanOut<R>> addRecipients;
-    private final Function<List<R>, PrimaryMessage> createMessage;
+    private final BiFunction<GatewayStream, List<R>, PrimaryMessage> createMessage;
     private final Map<GatewayStream, List<R>> recipientsByStream = new LinkedHashMap<>();
     private int nextIndex;
 
@@ -26,7 +26,7 @@ final class FanOut<R> {
     FanOut(
             List<Player> players,
             BiConsumer<Player, FanOut<R>> addRecipients,
-            Function<List<R>, PrimaryMessage> createMessage) {
+            BiFunction<GatewayStream, List<R>, PrimaryMessage> createMessage) {
         this.players = players;
         this.addRecipients = addRecipients;
         this.createMessage = createMessage;
@@ -56,7 +56,7 @@ final class FanOut<R> {
         recipients.add(recipient);
         if (recipients.size() == GatewayStream.MAX_BATCH_FRAMES) {
             recipientsByStream.remove(stream);
-            stream.sendMessage(createMessage.apply(recipients));
+            stream.sendMessage(createMessage.apply(stream, recipients));
             stream.flush();
         }
     }
@@ -69,7 +69,7 @@ final class FanOut<R> {
     }
 
     private void sendRemaining() {
-        recipientsByStream.forEach((stream, recipients) -> stream.sendMessage(createMessage.apply(recipients)));
+        recipientsByStream.forEach((stream, recipients) -> stream.sendMessage(createMessage.apply(stream, recipients)));
         recipientsByStream.clear();
     }
 }

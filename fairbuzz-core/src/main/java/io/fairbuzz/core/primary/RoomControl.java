@@ -25,6 +25,11 @@ record RoomControl(RoomTable rooms, CommitPipeline pipeline) implements PrimaryC
     }
 
     @Override
+    public void recordDisqualification(String roomId, int question, String playerId) {
+        withActiveRoom(roomId, room -> room.recordDisqualification(question, playerId));
+    }
+
+    @Override
     public void removePlayer(String roomId, String playerId, boolean banned) {
         withActiveRoom(
                 roomId,

@@ -6,6 +6,7 @@ import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.JudgedAnswer;
@@ -20,6 +21,7 @@ import io.fairbuzz.core.model.SharedRuling;
 import io.fairbuzz.core.stream.PrimaryMessage;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +98,13 @@ final class RulingReplay {
 
     boolean wasJudgedWhileOpen(int question) {
         return requireNonNull(state.findRoom(roomId)).wasJudgedWhileOpen(question);
+    }
+
+    /** Returns the players who were disqualified from the open {@code question}. */
+    Set<String> findEarlyDisqualifications(int question) {
+        return wasJudgedWhileOpen(question)
+                ? Judgements.collectDisqualified(archive.listJudgements(roomId, question))
+                : Set.of();
     }
 
     /** Requires that {@code question} is ruled and has a judgement. */

@@ -61,9 +61,19 @@ public sealed interface GatewayMessage extends Encodable {
     /** An answer with a valid stamp, which arrived at least {@code heldMicros} ago. */
     record SubmitAnswer(int handle, int submissionId, int question, Answer answer, AnswerTiming timing, long heldMicros)
             implements GatewayMessage {
+        static SubmitAnswer read(BinaryReader reader, boolean hasPromptDelays) {
+            return new SubmitAnswer(
+                    reader.readInt(),
+                    reader.readInt(),
+                    reader.readInt(),
+                    Answer.read(reader),
+                    AnswerTiming.read(reader, hasPromptDelays),
+                    reader.readLong());
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(2)
+            writer.writeByte(timing.hasPromptDelays() ? 30 : 2)
                     .writeNumber(handle)
                     .writeNumber(submissionId)
                     .writeNumber(question)
@@ -138,14 +148,7 @@ public sealed interface GatewayMessage extends Encodable {
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> Join.read(reader, Durations.UNKNOWN);
-            case 2 ->
-                new SubmitAnswer(
-                        reader.readInt(),
-                        reader.readInt(),
-                        reader.readInt(),
-                        Answer.read(reader),
-                        AnswerTiming.read(reader),
-                        reader.readLong());
+            case 2 -> SubmitAnswer.read(reader, false);
             case 3 -> new SubmitPass(reader.readInt(), reader.readInt(), reader.readInt());
             case 4 ->
                 new ReportExpiry(
@@ -155,6 +158,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 20 -> new ReportTokenExpiry(reader.readInt());
             case 21 -> new ReportSessionEnd(reader.readInt(), reader.readLong());
             case 25 -> Join.read(reader, reader.readLong());
+            case 30 -> SubmitAnswer.read(reader, true);
             default -> throw reader.createTagError(GatewayMessage.class);
         };
     }

@@ -3,6 +3,7 @@ package io.fairbuzz.core.stream;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.timing.RemoteReading;
 import java.util.List;
 
 /**
@@ -25,17 +26,32 @@ public sealed interface GatewayPacket extends Encodable {
 
     /**
      * An empty batch is a heartbeat.
+     *
+     * @param sentAt a reading of the gateway's clock, or {@link RemoteReading#NONE} before protocol version 3
      */
-    record Batch(long term, long epoch, long sequence, GatewayStatus status, List<GatewayMessage> messages)
+    record Batch(long term, long epoch, long sequence, GatewayStatus status, List<GatewayMessage> messages, long sentAt)
             implements GatewayPacket {
+        static Batch read(BinaryReader reader, boolean hasReading) {
+            return new Batch(
+                    reader.readLong(),
+                    reader.readLong(),
+                    reader.readLong(),
+                    GatewayStatus.read(reader),
+                    reader.readList(GatewayMessage::read),
+                    hasReading ? reader.readLong() : RemoteReading.NONE);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(2)
+            writer.writeByte(sentAt == RemoteReading.NONE ? 2 : 30)
                     .writeNumber(term)
                     .writeNumber(epoch)
                     .writeNumber(sequence)
                     .writeValue(status)
                     .writeList(messages);
+            if (sentAt != RemoteReading.NONE) {
+                writer.writeNumber(sentAt);
+            }
         }
     }
 
@@ -83,16 +99,11 @@ public sealed interface GatewayPacket extends Encodable {
     static GatewayPacket read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Probe();
-            case 2 ->
-                new Batch(
-                        reader.readLong(),
-                        reader.readLong(),
-                        reader.readLong(),
-                        GatewayStatus.read(reader),
-                        reader.readList(GatewayMessage::read));
+            case 2 -> Batch.read(reader, false);
             case 3 -> new ClockReading(reader.readLong(), reader.readLong());
             case 4 -> new AgeQuery(reader.readLong(), reader.readLong());
             case 5 -> new AgeReport(reader.readLong(), reader.readLong(), reader.readList(AgeBounds::read));
+            case 30 -> Batch.read(reader, true);
             default -> throw reader.createTagError(GatewayPacket.class);
         };
     }

@@ -11,6 +11,7 @@ import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.timing.RemoteReading;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,10 @@ public sealed interface PrimaryMessage extends Encodable {
 
     /**
      * Announces the open question. Without recipients it only precedes a {@link Resume} in the same batch.
+     *
+     * @param cutoffMicros like {@code cutoffHoldMicros}, as in the last {@link Cutoff}
+     * @param fanOutStartedAt a lower bound, on the gateway's clock, on when this primary first sent the question to any
+     *     gateway. It is {@link RemoteReading#NONE} before protocol version 3, which encodes no {@code cutoffHoldMicros} either
      */
     record Prompt(
             String roomId,
@@ -66,17 +71,34 @@ public sealed interface PrimaryMessage extends Encodable {
             String promptJson,
             long answerWindowMicros,
             long cutoffMicros,
-            List<PromptRecipient> recipients)
+            List<PromptRecipient> recipients,
+            long cutoffHoldMicros,
+            long fanOutStartedAt)
             implements PrimaryMessage {
+        static Prompt read(BinaryReader reader, boolean hasReading) {
+            return new Prompt(
+                    reader.readString(),
+                    reader.readInt(),
+                    reader.readString(),
+                    reader.readLong(),
+                    reader.readLong(),
+                    reader.readList(PromptRecipient::read),
+                    hasReading ? reader.readLong() : 0,
+                    hasReading ? reader.readLong() : RemoteReading.NONE);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(3)
+            writer.writeByte(fanOutStartedAt == RemoteReading.NONE ? 3 : 30)
                     .writeString(roomId)
                     .writeNumber(question)
                     .writeString(promptJson)
                     .writeNumber(answerWindowMicros)
                     .writeNumber(cutoffMicros)
                     .writeList(recipients);
+            if (fanOutStartedAt != RemoteReading.NONE) {
+                writer.writeNumber(cutoffHoldMicros).writeNumber(fanOutStartedAt);
+            }
         }
     }
 
@@ -107,10 +129,22 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
-    record Cutoff(String roomId, int question, long cutoffMicros) implements PrimaryMessage {
+    /**
+     * Lowers the reaction time at which players pass.
+     *
+     * @param cutoffMicros the question's collection limit
+     * @param holdMicros a connection is told no sooner than this long after its prompt; 0 before protocol version 3
+     */
+    record Cutoff(String roomId, int question, long cutoffMicros, long holdMicros) implements PrimaryMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(5).writeString(roomId).writeNumber(question).writeNumber(cutoffMicros);
+            writer.writeByte(holdMicros == 0 ? 5 : 31)
+                    .writeString(roomId)
+                    .writeNumber(question)
+                    .writeNumber(cutoffMicros);
+            if (holdMicros != 0) {
+                writer.writeNumber(holdMicros);
+            }
         }
     }
 
@@ -152,14 +186,7 @@ public sealed interface PrimaryMessage extends Encodable {
         return switch (reader.readByte()) {
             case 1 -> new Welcome(reader.readInt(), RoomSettings.read(reader));
             case 2 -> new Disconnect(reader.readInt(), reader.readEnum(DisconnectReason.values()));
-            case 3 ->
-                new Prompt(
-                        reader.readString(),
-                        reader.readInt(),
-                        reader.readString(),
-                        reader.readLong(),
-                        reader.readLong(),
-                        reader.readList(PromptRecipient::read));
+            case 3 -> Prompt.read(reader, false);
             case 4 ->
                 new Resume(
                         reader.readInt(),
@@ -168,11 +195,13 @@ public sealed interface PrimaryMessage extends Encodable {
                         reader.readLong(),
                         reader.readBoolean(),
                         reader.readOptional(JudgedAnswer::read));
-            case 5 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong());
+            case 5 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong(), 0);
             case 6 -> new Reply(reader.readInt(), reader.readInt(), reader.readOptionalEnum(RefusalReason.values()));
             case 7 -> new Ruling(SharedRuling.read(reader), reader.readList(RulingRecipient::read));
             case 20 -> new Recap(reader.readInt(), QuestionRecap.read(reader));
             case 21 -> new Outcome(reader.readInt(), OutcomeNotice.read(reader));
+            case 30 -> Prompt.read(reader, true);
+            case 31 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong(), reader.readLong());
             default -> throw reader.createTagError(PrimaryMessage.class);
         };
     }

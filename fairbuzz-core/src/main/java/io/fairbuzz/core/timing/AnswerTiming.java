@@ -13,6 +13,10 @@ import io.fairbuzz.core.model.ProbeEvidence;
  * @param maxRoundTripMicros {@link Durations#UNKNOWN} if the player may have had the prompt earlier on another connection
  * @param resumed whether the connection joined after the question had opened
  * @param disturbed whether a disturbance touched the connection after the prompt
+ * @param gatewayDelayMicros from the gateway's first prompt of the question to this connection's
+ * @param fanOutDelayMicros the longest possible time from the start of the primary's fan-out to this connection's prompt.
+ *     It is {@link Durations#UNKNOWN} before protocol version 3, which encodes none of the last three fields
+ * @param promptStalled whether the question reached the gateway after {@link DelayFlags#MAX_PROMPT_TRANSIT_MICROS}
  */
 public record AnswerTiming(
         long maxRoundTripMicros,
@@ -22,21 +26,32 @@ public record AnswerTiming(
         long stoppedMicros,
         ProbeEvidence probes,
         boolean resumed,
-        boolean disturbed)
+        boolean disturbed,
+        long gatewayDelayMicros,
+        long fanOutDelayMicros,
+        boolean promptStalled)
         implements Encodable {
 
     /** For an answer on a connection that has not had the prompt. */
-    public static final AnswerTiming UNMEASURED =
-            new AnswerTiming(Durations.UNKNOWN, 0, 0, 0, 0, ProbeEvidence.NONE, true, false);
+    public static final AnswerTiming UNMEASURED = new AnswerTiming(
+            Durations.UNKNOWN, 0, 0, 0, 0, ProbeEvidence.NONE, true, false, 0, Durations.UNKNOWN, false);
 
     /**
      * Adds the primary's observations. The question's age bounds a round trip whose first prompt no gateway can name.
      *
      * @param arrivedLatest on the primary's clock
      * @param rejoined whether this primary has seen the player join during the question
+     * @param exclusiveMicros for how long from the start of the fan-out no other gateway had the question, or
+     *     {@link Durations#UNKNOWN} for evidence of protocol version 2
      */
     public AnswerEvidence toEvidence(
-            long reactionMicros, QuestionAge age, long arrivedLatest, boolean rejoined, boolean shardDisturbed) {
+            long reactionMicros,
+            QuestionAge age,
+            long arrivedLatest,
+            boolean rejoined,
+            boolean shardDisturbed,
+            long exclusiveMicros,
+            boolean disqualified) {
         long minAgeMicros = age.getMinMicros(arrivedLatest);
         long wallMicros = maxRoundTripMicros;
         if (wallMicros == Durations.UNKNOWN || rejoined) {
@@ -47,6 +62,10 @@ public record AnswerTiming(
             wallMicros = Math.max(wallMicros, minAgeMicros);
         }
         long minMicros = resumed ? Math.max(minRoundTripMicros, minAgeMicros) : minRoundTripMicros;
+        boolean hasPromptDelay = exclusiveMicros != Durations.UNKNOWN;
+        long promptDelayMillis =
+                hasPromptDelay ? computePromptDelayMillis(wallMicros, exclusiveMicros) : Durations.UNKNOWN;
+        boolean stalled = hasPromptDelay && promptStalled;
         return new AnswerEvidence(
                 wallMicros,
                 minMicros,
@@ -54,14 +73,31 @@ public record AnswerTiming(
                 Durations.toMillis(predictedDelayMicros),
                 Durations.toMillis(allowanceMicros),
                 Durations.toMillis(stoppedMicros),
-                Durations.toMillis(DelayFlags.computeUnexplainedMicros(reactionMicros, wallMicros, minMicros, probes)),
+                Durations.toMillis(DelayFlags.computeUnexplainedMicros(
+                        reactionMicros, wallMicros, minMicros, stalled ? promptDelayMillis * 1000 : 0, probes)),
                 resumed || rejoined,
                 disturbed || shardDisturbed,
                 false,
-                probes);
+                probes,
+                promptDelayMillis,
+                stalled,
+                hasPromptDelay && disqualified);
     }
 
-    public static AnswerTiming read(BinaryReader reader) {
+    /** Omits the part of the delay that {@code wallMicros} contains, as it does when it counts from the opening. */
+    private long computePromptDelayMillis(long wallMicros, long exclusiveMicros) {
+        if (maxRoundTripMicros == Durations.UNKNOWN || wallMicros == Durations.UNKNOWN) {
+            return 0;
+        }
+        long delayMicros = Math.max(gatewayDelayMicros, Math.max(0, fanOutDelayMicros) - exclusiveMicros);
+        return Math.ceilDiv(Math.max(0, delayMicros + maxRoundTripMicros - wallMicros), 1000);
+    }
+
+    public boolean hasPromptDelays() {
+        return fanOutDelayMicros != Durations.UNKNOWN;
+    }
+
+    public static AnswerTiming read(BinaryReader reader, boolean hasPromptDelays) {
         return new AnswerTiming(
                 reader.readLong(),
                 reader.readLong(),
@@ -70,7 +106,10 @@ public record AnswerTiming(
                 reader.readLong(),
                 ProbeEvidence.read(reader),
                 reader.readBoolean(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                hasPromptDelays ? reader.readLong() : 0,
+                hasPromptDelays ? reader.readLong() : Durations.UNKNOWN,
+                hasPromptDelays && reader.readBoolean());
     }
 
     @Override
@@ -83,5 +122,10 @@ public record AnswerTiming(
                 .writeValue(probes)
                 .writeBoolean(resumed)
                 .writeBoolean(disturbed);
+        if (hasPromptDelays()) {
+            writer.writeNumber(gatewayDelayMicros)
+                    .writeNumber(fanOutDelayMicros)
+                    .writeBoolean(promptStalled);
+        }
     }
 }

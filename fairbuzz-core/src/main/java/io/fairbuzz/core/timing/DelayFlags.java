@@ -1,5 +1,6 @@
 package io.fairbuzz.core.timing;
 
+import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.ProbeEvidence;
@@ -7,29 +8,66 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a rank rests on time that nothing explains. It keeps no state and credits no outage, so a client gains
- * nothing by simulating one. A margin is the next correct entry's reaction time, or the cutoff, less the entry's own.
+ * nothing by simulating one. A margin is the next correct answer's reaction time, at most the collection limit, less the
+ * answer's own.
  */
 public final class DelayFlags {
     private static final long TOLERANCE_MICROS = 50_000;
     /** The longest usual round trip that explains a delay, and the longest unexplained delay without a flag. */
     private static final long MAX_DELAY_MICROS = 1_000_000;
 
+    /**
+     * A connection gets no cutoff frame until this long after the reaction time that caused it. The time exceeds the
+     * tolerance plus the error of a usual round trip, so an answer that the frame triggers is flagged.
+     */
+    public static final long CUTOFF_HOLD_MICROS = 2 * TOLERANCE_MICROS;
+
+    /** A question that takes longer from the primary to a gateway has met a fault. A shorter time is ordinary load. */
+    public static final long MAX_PROMPT_TRANSIT_MICROS = 200_000;
+
     private DelayFlags() {}
 
+    /** Returns up to which reaction time the other players' answers decide whether {@code judged} is flagged or verified. */
+    public static long computeCollectionLimitMicros(JudgedAnswer judged) {
+        long reactionMicros = judged.answer().reactionMicros();
+        if (!judged.evidence().hasPromptDelay()) {
+            // A primary of protocol version 2 may have told the players to stop at the cutoff.
+            return reactionMicros;
+        }
+        long roundTripMicros = judged.evidence().getRoomRoundTripMicros();
+        long maxMicros = reactionMicros + MAX_DELAY_MICROS;
+        return roundTripMicros == Durations.UNKNOWN ? maxMicros : Math.min(roundTripMicros, maxMicros);
+    }
+
+    public static long computeUnexplainedMicros(JudgedAnswer judged) {
+        AnswerEvidence evidence = judged.evidence();
+        return computeUnexplainedMicros(
+                judged.answer().reactionMicros(),
+                evidence.maxRoundTripMicros(),
+                evidence.minRoundTripMicros(),
+                evidence.getPromptStallMicros(),
+                evidence.probes());
+    }
+
     /** Uses {@code minRoundTripMicros} if {@code maxRoundTripMicros} is {@link Durations#UNKNOWN}. */
-    public static long computeUnexplainedMicros(
-            long reactionMicros, long maxRoundTripMicros, long minRoundTripMicros, @Nullable ProbeEvidence probes) {
+    static long computeUnexplainedMicros(
+            long reactionMicros,
+            long maxRoundTripMicros,
+            long minRoundTripMicros,
+            long promptStallMicros,
+            @Nullable ProbeEvidence probes) {
         long usualMicros = probes == null ? 0 : Math.min(probes.usualRoundTripMicros(), MAX_DELAY_MICROS);
-        return Math.max(0, Math.max(maxRoundTripMicros, minRoundTripMicros) - reactionMicros - usualMicros);
+        return Math.max(
+                0, Math.max(maxRoundTripMicros, minRoundTripMicros) + promptStallMicros - reactionMicros - usualMicros);
     }
 
     public static boolean isFlagged(long unexplainedMicros, long marginMicros) {
         return unexplainedMicros > Math.min(marginMicros + TOLERANCE_MICROS, MAX_DELAY_MICROS);
     }
 
-    /** Returns whether {@code judged} beats {@code nextReactionMicros} even if its whole wall round trip was reaction time. */
+    /** Returns whether {@code judged} beats {@code nextReactionMicros} even if all time since the room's first prompt was reaction time. */
     public static boolean isVerified(JudgedAnswer judged, long nextReactionMicros) {
-        long roundTripMicros = judged.evidence().maxRoundTripMicros();
+        long roundTripMicros = judged.evidence().getRoomRoundTripMicros();
         return roundTripMicros != Durations.UNKNOWN && roundTripMicros <= nextReactionMicros + TOLERANCE_MICROS;
     }
 }

@@ -4,7 +4,6 @@ import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
-import io.fairbuzz.core.model.RoomSettings;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a reported reaction time against the question's limits and the observed round trip. All limits are inclusive. */
@@ -16,7 +15,7 @@ public final class ReactionBounds {
 
     /** Returns the first violated limit in order of precedence, or null.  */
     public static @Nullable RefusalReason findViolation(
-            long reactionMicros, AnswerEvidence evidence, QuestionSettings question, RoomSettings room) {
+            long reactionMicros, AnswerEvidence evidence, QuestionSettings question, long maxLinkDelayMicros) {
 
         long maxRoundTripMicros = evidence.maxRoundTripMicros();
         if (maxRoundTripMicros != Durations.UNKNOWN
@@ -35,7 +34,7 @@ public final class ReactionBounds {
             return null;
         }
         boolean delayedWithoutDoubt =
-                !evidence.failover() && evidence.minRoundTripMicros() - reactionMicros > room.maxLinkDelayMicros();
+                !evidence.failover() && evidence.minRoundTripMicros() - reactionMicros > maxLinkDelayMicros;
         boolean disproved =
                 evidence.probes() != null && evidence.probes().holdMicros() - reactionMicros > MAX_HOLD_EXCESS_MICROS;
         return delayedWithoutDoubt || disproved ? RefusalReason.EXCESSIVE_DELAY : null;

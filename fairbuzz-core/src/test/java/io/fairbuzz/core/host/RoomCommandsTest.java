@@ -211,6 +211,9 @@ class RoomCommandsTest implements PrimaryControl {
     public void voidOpenQuestion(String roomId, int question) {}
 
     @Override
+    public void recordDisqualification(String roomId, int question, String playerId) {}
+
+    @Override
     public void removePlayer(String roomId, String playerId, boolean banned) {}
 
     @Override
@@ -236,7 +239,20 @@ class RoomCommandsTest implements PrimaryControl {
         for (int index = 0; index < playerCount; index++) {
             var answer = new Answer(index * 1_000L, Boolean.toString(isCorrect.test(index)));
             var evidence = new AnswerEvidence(
-                    answer.reactionMicros() + 200_000, 1, 1, 1, 1, 0, 0, false, false, false, ProbeEvidence.NONE);
+                    answer.reactionMicros() + 200_000,
+                    1,
+                    1,
+                    1,
+                    1,
+                    0,
+                    0,
+                    false,
+                    false,
+                    false,
+                    ProbeEvidence.NONE,
+                    0,
+                    false,
+                    false);
             state.applyRecord(new LogRecord.BindAnswer(ROOM, 1, "p" + index, new JudgedAnswer(answer, null, evidence)));
         }
     }

@@ -52,7 +52,8 @@ class ShardStateTest {
     }
 
     static LogRecord createAnswer(int playerIndex, long reactionMicros, String choice) {
-        var evidence = new AnswerEvidence(1, 1, 1, 1, 1, 0, 0, false, false, false, ProbeEvidence.NONE);
+        var evidence =
+                new AnswerEvidence(1, 1, 1, 1, 1, 0, 0, false, false, false, ProbeEvidence.NONE, 0, false, false);
         return new LogRecord.BindAnswer(
                 ROOM, 1, "p" + playerIndex, new JudgedAnswer(new Answer(reactionMicros, choice), null, evidence));
     }

@@ -37,8 +37,8 @@ class RecordVersionTest implements ReplicaEnvironment {
         assertThat(LogRecord.class.getPermittedSubclasses())
                 .filteredOn(type -> Stream.of(type.getDeclaredMethods())
                         .noneMatch(method -> method.getName().equals("getProtocolVersion")))
-                .as("the record types of release 0.2.0")
-                .hasSize(21);
+                .as("the record types that are unchanged since release 0.2.0")
+                .hasSize(19);
     }
 
     @Override

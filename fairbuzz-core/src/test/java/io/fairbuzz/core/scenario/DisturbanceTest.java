@@ -167,7 +167,8 @@ class DisturbanceTest {
         shard.advanceMillis(210);
 
         assertWinOn(fastest);
-        assertThat(fastest.ruling.summary().winnerVerified()).isTrue();
+        assertThat(fastest.ruling.winner().flags()).isEmpty();
+        assertThat(fastest.ruling.summary().winnerVerified()).isFalse();
         assertThat(shard.joinPlayer(shard.gatewayA, "unseated").frames).containsExactly("close OVERLOADED");
         assertThat(shard.joinPlayer(shard.gatewayA, "other").frames).startsWith("welcome");
         shard.advanceMillis(21_000);

@@ -10,6 +10,7 @@ import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.host.HostQueries;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.JudgedRuling;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
@@ -37,6 +38,7 @@ final class ShardFixture implements ReplicaEnvironment {
     long now = 1_000_000_000;
     boolean commitsHeld;
     int lateWinnerCount;
+    int protocolVersion = Integer.MAX_VALUE;
     int stepPlayerCount = ReplicaEnvironment.super.getStepPlayerCount();
 
     private final Queue<Runnable> packets = new ArrayDeque<>();
@@ -80,6 +82,11 @@ final class ShardFixture implements ReplicaEnvironment {
             if (!partitioned) {
                 packets.add(() -> selectSender(nodeId).receivePacket("gateway", id, decoded));
             }
+        }
+
+        @Override
+        public int getProtocolVersion() {
+            return protocolVersion;
         }
 
         void reportDelayedJoins() {
@@ -146,6 +153,18 @@ final class ShardFixture implements ReplicaEnvironment {
         return (HostReply.AnswerState) runQuery(new HostRequest.GetAnswer(ROOM, question, playerId));
     }
 
+    /** Disqualifies {@code playerId} from question 1, or voids that question if it is null. */
+    void judgeQuestion(String playerId) {
+        submitRequest(new HostRequest.Judge(ROOM, 1, playerId, "reason"));
+    }
+
+    JudgedRuling getJudgedRuling(int question) {
+        return ((HostReply.QuestionList) runQuery(new HostRequest.GetQuestion(ROOM, question)))
+                .questions()
+                .getFirst()
+                .ruling();
+    }
+
     HostReply runQuery(HostRequest request) {
         var reply = new HostQueries(replica.getState(), false)
                 .answerQuery(HostRequest.read(new BinaryReader(request.encode())), "n1");
@@ -185,7 +204,7 @@ final class ShardFixture implements ReplicaEnvironment {
         }
     }
 
-    private CompletableFuture<HostReply> submitRequest(HostRequest request) {
+    CompletableFuture<HostReply> submitRequest(HostRequest request) {
         var reply = new CompletableFuture<HostReply>();
         replica.submitRequest(HostRequest.read(new BinaryReader(request.encode())), reply::complete);
         deliverPackets();
@@ -275,6 +294,6 @@ final class ShardFixture implements ReplicaEnvironment {
 
     @Override
     public int getProtocolVersion() {
-        return Integer.MAX_VALUE;
+        return protocolVersion;
     }
 }

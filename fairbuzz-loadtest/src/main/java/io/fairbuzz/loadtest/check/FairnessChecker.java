@@ -130,10 +130,8 @@ final class FairnessChecker {
     /** A client that also delays its control frames equals a slower link: it can win unflagged, but not verified. */
     private void checkWinner(PlayerRound round) {
         boolean flagged = !leaders.getFirst().flags().isEmpty();
-        long deficitMicros = round.record().trueReactionUs
-                - (leaders.size() > 1
-                        ? leaders.getLast().reactionUs()
-                        : question.ruling().cutoffUs());
+        long deficitMicros =
+                round.record().trueReactionUs - question.findRivalReactionMicros(question.listContenders());
         countIf(round, round.isHonest(), Counter.HONEST_WINNERS);
         countIf(round, round.isHonest() && flagged, Counter.HONEST_WINNERS_FLAGGED);
         if (round.isHonest() && leaders.getFirst().flags().equals(List.of(DELAY_FLAG))) {

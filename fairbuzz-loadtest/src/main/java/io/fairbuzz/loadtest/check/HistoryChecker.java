@@ -31,7 +31,7 @@ public final class HistoryChecker {
             findings.addCount(player.link, Findings.Counter.POSTPONED_HEDGES, player.postponedHedgeCount);
         }
         if (room.judgements != null) {
-            new JudgementChecker(room, room.judgements, findings).checkHistory();
+            new JudgementChecker(room, room.judgements, findings).checkHistory(rulesByRound);
         }
         room.questions.forEach(question -> checkQuestion(room, question, rulesByRound.apply(question.round), findings));
     }

@@ -5,18 +5,19 @@ import io.fairbuzz.loadtest.history.PlayerRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.history.RoundRecord;
+import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.FeedEvent;
 import io.fairbuzz.protocol.host.Judgement;
-import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.Ruling;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that acknowledged judgements and deletions take effect exactly once, and never roll back. */
 record JudgementChecker(RoomHistory room, JudgementHistory history, Findings findings) {
-    void checkHistory() {
+    void checkHistory(IntFunction<QuestionRules> rulesByRound) {
         if (history.failure != null) {
             findings.addViolation(Violation.PROTOCOL_ERROR, "room " + room.roomId + ": " + history.failure);
             return;
@@ -24,7 +25,7 @@ record JudgementChecker(RoomHistory room, JudgementHistory history, Findings fin
         for (QuestionRecord question : room.questions) {
             Ruling ruling = question.ruling;
             if (ruling != null) {
-                checkQuestion(ruling);
+                checkQuestion(ruling, Contender.listContenders(room, ruling, rulesByRound.apply(question.round)));
             }
         }
         history.deletions.forEach(this::checkDeletion);
@@ -32,7 +33,7 @@ record JudgementChecker(RoomHistory room, JudgementHistory history, Findings fin
         findings.deletionCount += history.deletions.size();
     }
 
-    private void checkQuestion(Ruling ruling) {
+    private void checkQuestion(Ruling ruling, List<Contender> contenders) {
         int question = ruling.question();
         List<Judgement> judgements = history.acknowledged.stream()
                 .filter(judgement -> judgement.question() == question)
@@ -42,7 +43,7 @@ record JudgementChecker(RoomHistory room, JudgementHistory history, Findings fin
             requireJudgement(
                     judgement.sequence() == count
                             && ruling.digest().equals(judgement.digest())
-                            && isWinnerAfter(ruling, judgements, count, judgement.winner()),
+                            && isWinnerAfter(contenders, judgements, count, judgement.winner()),
                     judgement);
         }
         for (JudgementHistory.OutcomeRead read : history.reads) {
@@ -51,7 +52,7 @@ record JudgementChecker(RoomHistory room, JudgementHistory history, Findings fin
                 requireJudgement(
                         count >= read.judgement().sequence()
                                 && isWinnerAfter(
-                                        ruling,
+                                        contenders,
                                         judgements,
                                         count,
                                         read.outcome().winner())
@@ -63,11 +64,12 @@ record JudgementChecker(RoomHistory room, JudgementHistory history, Findings fin
             RoundRecord record = player.findRound(question);
             if (record != null) {
                 record.outcomes.forEach(frame -> requireJudgement(
-                        isWinnerAfter(ruling, judgements, frame.judgementCount(), frame.winner()), frame));
+                        isWinnerAfter(contenders, judgements, frame.judgementCount(), frame.winner()), frame));
             }
         }
         List<FeedEvent> events = listEvents(room.roomId).stream()
-                .filter(event -> Objects.equals(event.question(), question))
+                .filter(event -> Objects.equals(event.question(), question)
+                        && !event.type().equals("late_winner"))
                 .toList();
         requireJudgement(
                 !events.isEmpty()
@@ -94,12 +96,11 @@ record JudgementChecker(RoomHistory room, JudgementHistory history, Findings fin
 
     /** Returns whether {@code winner} wins after the first {@code count} of {@code judgements}. */
     private static boolean isWinnerAfter(
-            Ruling ruling, List<Judgement> judgements, int count, @Nullable String winner) {
+            List<Contender> contenders, List<Judgement> judgements, int count, @Nullable String winner) {
         return count <= judgements.size()
                 && Optional.ofNullable(winner)
-                        .equals(ruling.ranking().stream()
-                                .filter(entry -> !Objects.equals(entry.correct(), false))
-                                .map(RankingEntry::playerId)
+                        .equals(contenders.stream()
+                                .map(Contender::playerId)
                                 .filter(playerId -> judgements.stream()
                                         .limit(count)
                                         .noneMatch(judgement -> judgement.kind().equals("void")

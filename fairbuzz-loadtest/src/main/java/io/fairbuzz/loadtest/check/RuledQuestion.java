@@ -1,9 +1,12 @@
 package io.fairbuzz.loadtest.check;
 
+import io.fairbuzz.loadtest.history.PlayerRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.Ruling;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
 
@@ -33,6 +36,25 @@ record RuledQuestion(
     /** A report that comes too early does not count. */
     boolean reportsWallTimeLimit() {
         return "time_limit".equals(ruling.closeReason()) && closedAt - record.sentAt >= MIN_WALL_TIME_LIMIT_MICROS;
+    }
+
+    /**
+     * Returns the reaction time that the first of {@code contenders} has to beat: the second's, or the earliest at which
+     * any player was told to pass.
+     */
+    long findRivalReactionMicros(List<Contender> contenders) {
+        long micros = contenders.size() > 1 ? contenders.get(1).reactionUs() : rules.windowMicros();
+        for (PlayerRecord player : room.players) {
+            RoundRecord round = player.findRound(record.round);
+            if (round != null && round.lowestCutoffUs != null) {
+                micros = Math.min(micros, round.lowestCutoffUs);
+            }
+        }
+        return micros;
+    }
+
+    List<Contender> listContenders() {
+        return Contender.listContenders(room, ruling, rules);
     }
 
     boolean isWinnerVerified() {

@@ -21,7 +21,7 @@ final class RulingChecker {
     static void checkRuling(Ruling ruling, QuestionRules rules, BiConsumer<Violation, String> violations) {
         List<RankingEntry> ranking = ruling.ranking();
         Comparator<RankingEntry> order = Comparator.comparingLong(RankingEntry::reactionUs)
-                .thenComparing(entry -> computeTieBreaker(ruling, entry), Arrays::compareUnsigned);
+                .thenComparing(entry -> computeTieBreaker(ruling, entry.playerId()), Arrays::compareUnsigned);
         Set<String> playerIds = new HashSet<>();
         for (int index = 0; index < ranking.size(); index++) {
             RankingEntry entry = ranking.get(index);
@@ -64,8 +64,8 @@ final class RulingChecker {
         return Math.min(rules.windowMicros(), reactionMicros + closeAfter.trailingMicros());
     }
 
-    private static byte[] computeTieBreaker(Ruling ruling, RankingEntry entry) {
-        String text = ruling.roomId() + ":" + ruling.question() + ":" + entry.playerId();
+    static byte[] computeTieBreaker(Ruling ruling, String playerId) {
+        String text = ruling.roomId() + ":" + ruling.question() + ":" + playerId;
         try {
             return MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8));
         } catch (NoSuchAlgorithmException exception) {

@@ -118,6 +118,7 @@ class HistoryCheckerTest {
                                     List.of(),
                                     false,
                                     null,
+                                    List.of(),
                                     List.of())));
                 }),
                 new Defect(Violation.WRONG_JUDGEMENT, "wrong winner in a frame", room -> {

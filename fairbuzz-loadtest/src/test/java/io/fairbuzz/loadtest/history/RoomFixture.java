@@ -57,12 +57,12 @@ public final class RoomFixture {
                 new Judgement("room", 1, 1, "disqualification", "a", "reason", "digest", false, "b", List.of(), false);
         JudgementHistory history = new JudgementHistory();
         history.acknowledged.add(judgement);
-        history.events.add(new FeedEvent(1, "ruling", "room", 1, "digest", null, false, "a", null, null, null, null));
         history.events.add(
-                new FeedEvent(2, "judgement", "room", 1, "digest", null, false, "b", null, null, "a", judgement));
+                new FeedEvent(1, "ruling", "room", 1, "digest", null, false, "a", null, null, null, null, null));
+        history.events.add(
+                new FeedEvent(2, "judgement", "room", 1, "digest", null, false, "b", null, null, "a", judgement, null));
         for (String type : List.of("erased", "room_closed", "room_deleted")) {
-            history.events.add(new FeedEvent(
-                    history.events.size() + 1, type, "deleted", null, null, null, null, null, null, null, null, null));
+            history.events.add(FeedEvent.withoutOutcome(history.events.size() + 1, type, "deleted", null));
         }
         history.deletions.add(new JudgementHistory.Deletion(
                 "deleted", new ArrayList<>(List.of(410)), new ArrayList<>(List.of(410, 503))));

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One position of a feed partition. A ruling or judgement event carries the question's outcome after it.
  *
- * @param type {@code ruling}, {@code judgement}, {@code room_closed}, {@code room_deleted} or {@code erased}; ignore any other
+ * @param type {@code ruling}, {@code judgement}, {@code late_winner}, {@code room_closed}, {@code room_deleted} or {@code erased}; ignore any other
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record FeedEvent(
@@ -22,8 +22,15 @@ public record FeedEvent(
         @Nullable List<String> winnerFlags,
         @Nullable Boolean winnerVerified,
         @Nullable String previousWinner,
-        @Nullable Judgement judgement) {
+        @Nullable Judgement judgement,
+        @Nullable LateAnswer lateAnswer) {
     public static FeedEvent withoutOutcome(long position, String type, String roomId, @Nullable Integer question) {
-        return new FeedEvent(position, type, roomId, question, null, null, null, null, null, null, null, null);
+        return new FeedEvent(position, type, roomId, question, null, null, null, null, null, null, null, null, null);
+    }
+
+    public static FeedEvent createLateWinner(
+            long position, String roomId, int question, String digest, LateAnswer answer) {
+        return new FeedEvent(
+                position, "late_winner", roomId, question, digest, null, null, null, null, null, null, null, answer);
     }
 }

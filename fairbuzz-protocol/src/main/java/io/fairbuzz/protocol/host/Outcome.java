@@ -1,9 +1,16 @@
 package io.fairbuzz.protocol.host;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The response of {@code GET .../questions/{question}/outcome}: a ruling with its judgements applied. */
+/**
+ * The response of {@code GET .../questions/{question}/outcome}: a ruling with its judgements applied.
+ *
+ * @param lateWinners the late answers that beat {@code winner}
+ */
 public record Outcome(
         String roomId,
         int question,
@@ -15,4 +22,7 @@ public record Outcome(
         List<String> winnerFlags,
         boolean winnerVerified,
         @Nullable RankingEntry winnerEntry,
-        List<Judgement> judgements) {}
+        List<Judgement> judgements,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<LateAnswer> lateWinners) {}

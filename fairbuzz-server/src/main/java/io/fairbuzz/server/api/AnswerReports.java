@@ -49,6 +49,9 @@ final class AnswerReports {
                     .put("deadline_us", getKnownDuration(close.deadlineMicros()))
                     .put("silent_count", close.silentCount())
                     .put("failover", close.failover());
+            if (close.hasCollectionLimit()) {
+                evidence.withObjectProperty("close").put("collection_limit_us", close.collectionLimitMicros());
+            }
         }
         return evidence;
     }
@@ -67,6 +70,9 @@ final class AnswerReports {
                 .put("unexplained_delay_ms", observed.unexplainedDelayMillis())
                 .put("reconnected", observed.reconnected())
                 .put("failover", observed.failover());
+        if (observed.hasPromptDelay()) {
+            target.put("prompt_delay_ms", observed.promptDelayMillis());
+        }
         if (observed.probes() != null) {
             target.put("usual_round_trip_us", observed.probes().usualRoundTripMicros())
                     .put("hold_us", getKnownDuration(observed.probes().holdMicros()));

@@ -111,6 +111,14 @@ final class FeedRoutes {
                     : FeedEvent.withoutOutcome(event.position(), "erased", item.roomId(), item.question());
         }
         String digest = header.summary().digest();
+        if (event.lateWinner() != null) {
+            return FeedEvent.createLateWinner(
+                    event.position(),
+                    item.roomId(),
+                    item.question(),
+                    digest,
+                    QuestionDocuments.describeLateWinner(event.lateWinner()));
+        }
         QuestionOutcome outcome = requireNonNull(event.outcome());
         return new FeedEvent(
                 event.position(),
@@ -127,6 +135,7 @@ final class FeedRoutes {
                 event.judgement() == null
                         ? null
                         : QuestionDocuments.describeJudgement(
-                                item.roomId(), item.question(), digest, event.judgement()));
+                                item.roomId(), item.question(), digest, event.judgement()),
+                null);
     }
 }

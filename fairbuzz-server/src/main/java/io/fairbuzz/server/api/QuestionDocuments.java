@@ -3,6 +3,7 @@ package io.fairbuzz.server.api;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.util.RawValue;
+import io.fairbuzz.core.archive.LateWinner;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.host.HostReply;
@@ -17,6 +18,7 @@ import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.protocol.host.AnswerReport;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.Judgement;
+import io.fairbuzz.protocol.host.LateAnswer;
 import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.PlayerAnswer;
 import io.fairbuzz.protocol.host.QuestionBody;
@@ -96,7 +98,14 @@ final class QuestionDocuments {
                 ruling.judgements().stream()
                         .map(judgement ->
                                 describeJudgement(summary.roomId(), summary.question(), summary.digest(), judgement))
+                        .toList(),
+                ruling.lateWinners().stream()
+                        .map(QuestionDocuments::describeLateWinner)
                         .toList());
+    }
+
+    static LateAnswer describeLateWinner(LateWinner winner) {
+        return new LateAnswer(winner.playerId(), winner.reactionMicros());
     }
 
     /** {@code digest} is null while the question is open. */

@@ -217,7 +217,21 @@ class HostApiTest {
         JudgedAnswer late = new JudgedAnswer(
                 new Answer(200_000, "b"),
                 RefusalReason.LATE,
-                new AnswerEvidence(Durations.UNKNOWN, 900_000, 950_000, 170, 1_200, 200, 30, true, false, false, null));
+                new AnswerEvidence(
+                        Durations.UNKNOWN,
+                        900_000,
+                        950_000,
+                        170,
+                        1_200,
+                        200,
+                        30,
+                        true,
+                        false,
+                        false,
+                        null,
+                        Durations.UNKNOWN,
+                        false,
+                        false));
         server.setReply(new HostReply.AnswerState(
                 PlayerOutcome.NO_ANSWER,
                 true,

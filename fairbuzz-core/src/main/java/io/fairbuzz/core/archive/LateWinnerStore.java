@@ -1,0 +1,41 @@
+package io.fairbuzz.core.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.model.JudgedAnswer;
+import java.util.List;
+import java.util.function.BiPredicate;
+
+/** The late winners that the feed has reported, and the late answers among which they are found. */
+public final class LateWinnerStore {
+    private final KeyValueStore store;
+
+    LateWinnerStore(KeyValueStore store) {
+        this.store = store;
+    }
+
+    /** {@code sequence} counts from 1 in each question, and is below 256. */
+    public void putWinner(String roomId, int question, int sequence, LateWinner winner) {
+        store.put(ArchiveKeys.createLateWinnerKey(roomId, question, sequence), winner.encode());
+    }
+
+    public LateWinner readWinner(String roomId, int question, int sequence) {
+        return requireNonNull(
+                store.findValue(ArchiveKeys.createLateWinnerKey(roomId, question, sequence), LateWinner::read));
+    }
+
+    public List<LateWinner> listWinners(String roomId, int question) {
+        return store.listValues(
+                ArchiveKeys.createLateWinnerRange(roomId, question), Integer.MAX_VALUE, LateWinner::read);
+    }
+
+    /** Passes each player ID and late answer to {@code visitor}, until it returns false. It must not write. */
+    public void scanLateAnswers(String roomId, int question, BiPredicate<String, JudgedAnswer> visitor) {
+        store.scan(
+                ArchiveKeys.createLateAnswerRange(roomId, question),
+                stored -> visitor.test(
+                        ArchiveKeys.parseLatePlayerId(stored.key()),
+                        JudgedAnswer.read(new BinaryReader(stored.value()))));
+    }
+}

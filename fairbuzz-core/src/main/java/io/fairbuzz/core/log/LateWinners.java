@@ -1,0 +1,126 @@
+package io.fairbuzz.core.log;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.LateWinner;
+import io.fairbuzz.core.archive.QuestionOutcome;
+import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RankingEntry;
+import io.fairbuzz.core.timing.ReactionBounds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the late answers that beat one question's current outcome, and reports each once in the feed. */
+public final class LateWinners {
+    /** For each question. */
+    static final int MAX_COUNT = 100;
+
+    private final Archive archive;
+    private final RulingHeader header;
+    private final String roomId;
+    private final int question;
+    private final QuestionOutcome outcome;
+    private final Set<String> disqualified;
+
+    /** {@code outcome} is the one after {@code judgements}. */
+    public LateWinners(
+            Archive archive, RulingHeader header, List<StoredJudgement> judgements, QuestionOutcome outcome) {
+        this.archive = archive;
+        this.header = header;
+        this.roomId = header.summary().roomId();
+        this.question = header.summary().question();
+        this.outcome = outcome;
+        this.disqualified = Judgements.collectDisqualified(judgements);
+    }
+
+    public static LateWinners load(Archive archive, RulingHeader header) {
+        List<StoredJudgement> judgements = archive.listJudgements(
+                header.summary().roomId(), header.summary().question());
+        return new LateWinners(archive, header, judgements, Judgements.findOutcome(archive, header, judgements));
+    }
+
+    /** Returns the reported answers that no later judgement has made irrelevant. */
+    public List<LateWinner> listUnresolved() {
+        return listReported().stream()
+                .filter(late -> beatsWinner(late.playerId(), late.reactionMicros()))
+                .toList();
+    }
+
+    public boolean wouldHaveWon(String playerId, JudgedAnswer late) {
+        return beatsWinner(playerId, late.answer().reactionMicros()) && isValid(late, archive.findQuestionBody(header));
+    }
+
+    /** Call once for a late answer that has just been stored. */
+    void reportAnswer(String playerId, JudgedAnswer late, Feed feed) {
+        if (isReportable(late) && wouldHaveWon(playerId, late)) {
+            appendItem(
+                    new LateWinner(playerId, late.answer().reactionMicros()),
+                    listReported().size() + 1,
+                    feed);
+        }
+    }
+
+    /** Call after a disqualification has given the question a slower winner, or none. */
+    void reportStoredAnswers(Feed feed) {
+        QuestionSettings settings = archive.findQuestionBody(header);
+        List<LateWinner> winners = new ArrayList<>(listReported());
+        int reportedCount = winners.size();
+        archive.getLateWinners().scanLateAnswers(roomId, question, (playerId, late) -> {
+            LateWinner winner = new LateWinner(playerId, late.answer().reactionMicros());
+            if (isReportable(late)
+                    && beatsWinner(playerId, winner.reactionMicros())
+                    && isValid(late, settings)
+                    && !winners.contains(winner)) {
+                winners.add(winner);
+            }
+            return winners.size() < MAX_COUNT;
+        });
+        for (int index = reportedCount; index < winners.size(); index++) {
+            appendItem(winners.get(index), index + 1, feed);
+        }
+    }
+
+    private void appendItem(LateWinner winner, int sequence, Feed feed) {
+        if (sequence <= MAX_COUNT) {
+            archive.getLateWinners().putWinner(roomId, question, sequence, winner);
+            feed.appendItem(new FeedItem(FeedItem.Type.LATE_WINNER, roomId, question, sequence));
+        }
+    }
+
+    private List<LateWinner> listReported() {
+        return archive.getLateWinners().listWinners(roomId, question);
+    }
+
+    /** A record of protocol version 2 takes no feed position, because release 0.2.0 may have applied it too. */
+    private static boolean isReportable(JudgedAnswer late) {
+        return late.evidence().hasPromptDelay();
+    }
+
+    /** A long delay alone does not count against {@code late}: it is the cause of the loss that the host is to review. */
+    private static boolean isValid(JudgedAnswer late, @Nullable QuestionSettings settings) {
+        String choice = late.answer().choice();
+        long reactionMicros = late.answer().reactionMicros();
+        return settings != null
+                && (settings.correctChoices() == null
+                        || (choice != null && settings.correctChoices().contains(choice)))
+                && ReactionBounds.findViolation(reactionMicros, late.evidence(), settings, Long.MAX_VALUE) == null;
+    }
+
+    private boolean beatsWinner(String playerId, long reactionMicros) {
+        if (outcome.voided() || disqualified.contains(playerId)) {
+            return false;
+        }
+        RankingEntry winner = outcome.winner();
+        if (winner == null || reactionMicros != winner.reactionMicros()) {
+            return winner == null || reactionMicros < winner.reactionMicros();
+        }
+        byte[] winnerHash = RankingBuilder.computeTieHash(roomId, question, winner.playerId());
+        return Arrays.compareUnsigned(RankingBuilder.computeTieHash(roomId, question, playerId), winnerHash) < 0;
+    }
+}

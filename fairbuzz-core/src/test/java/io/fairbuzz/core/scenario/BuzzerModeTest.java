@@ -1,0 +1,140 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.archive.QuestionOutcome;
+import io.fairbuzz.core.model.QuestionSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BuzzerModeTest {
+    final ShardFixture shard = new ShardFixture();
+
+    @Test
+    void jitterDoesNotFlagAWinnerWithoutACloseRival() {
+        var winner = shard.joinPlayer(shard.gatewayA, "winner");
+        var idle = shard.joinPlayer(shard.gatewayA, "idle");
+        openBuzzerQuestion(0);
+        shard.runAfter(420, () -> winner.sendAnswer(300));
+        shard.advanceMillis(2000);
+
+        assertThat(idle.frames).contains("cutoff 420");
+        assertThat(idle.ruling.summary().cutoffMicros()).isEqualTo(300_000);
+        assertOutcome("winner", false, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"645, true, false", "650, false, true"})
+    void answerPastTheCutoffIsTheRunnerUp(int rivalMillis, boolean expectedFlagged, boolean expectedVerified) {
+        var script = shard.joinPlayer(shard.gatewayA, "script");
+        var honest = shard.joinPlayer(shard.gatewayA, "honest");
+        openBuzzerQuestion(0);
+        shard.runAfter(700, () -> script.sendAnswer(110));
+        shard.runAfter(rivalMillis, () -> honest.sendAnswer(rivalMillis));
+        shard.advanceMillis(1000);
+
+        assertThat(honest.frames).endsWith("ruling 1 winner=script UNRANKED");
+        assertOutcome("script", expectedFlagged, expectedVerified);
+        shard.judgeQuestion("script");
+        assertThat(assertOutcome("honest", false, true).winner().rank()).isEqualTo(2);
+        shard.judgeQuestion("honest");
+        assertOutcome(null, false, false);
+    }
+
+    @Test
+    void collectionEndsOneSecondAfterTheLeadingReaction() {
+        var script = shard.joinPlayer(shard.gatewayA, "script");
+        var idle = shard.joinPlayer(shard.gatewayA, "idle");
+        script.answersControlPings = false;
+        openBuzzerQuestion(0);
+        shard.runAfter(1500, () -> script.sendAnswer(110));
+        shard.advanceMillis(3000);
+
+        assertThat(idle.frames).contains("cutoff 1110");
+        assertOutcome("script", true, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "200, true"})
+    void successorPastTheCollectionLimitIsNotVerified(int delayMillis, boolean expectedFlagged) {
+        var script = shard.joinPlayer(shard.gatewayA, "script");
+        var successor = shard.joinPlayer(shard.gatewayA, "successor");
+        openBuzzerQuestion(0);
+        shard.runAfter(110, () -> script.sendAnswer(110));
+        shard.runAfter(400 + delayMillis, () -> successor.sendAnswer(400));
+        shard.advanceMillis(1000);
+        shard.judgeQuestion("script");
+
+        assertOutcome("successor", expectedFlagged, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1000, 4000})
+    void answerAfterADisqualificationLowersNoCutoff(int restartMillis) {
+        var script = shard.joinPlayer(shard.gatewayA, "script");
+        var honest = shard.joinPlayer(shard.gatewayA, "honest");
+        openBuzzerQuestion(0);
+        shard.judgeQuestion("script");
+        shard.runAfter(700, () -> script.sendAnswer(110));
+        shard.runAfter(3500, () -> honest.sendAnswer(3500));
+        shard.advanceMillis(restartMillis);
+        shard.restartFromSnapshot();
+        shard.advanceMillis(4000);
+
+        assertThat(honest.frames).noneMatch(frame -> frame.startsWith("cutoff"));
+        assertThat(honest.ruling.summary().cutoffMicros()).isEqualTo(3_500_000);
+        assertOutcome("honest", false, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "2000, 0", "0, 300", "0, 800"})
+    void answerThatTheCutoffFrameTriggersIsFlagged(int trailingMillis, int queuedMillis) {
+        var honest = shard.joinPlayer(shard.gatewayA, "honest");
+        var script = shard.joinPlayer(shard.gatewayB, "script");
+        shard.gatewayB.promptsHeld = queuedMillis > 0;
+        openBuzzerQuestion(trailingMillis);
+        shard.runAfter(queuedMillis, () -> shard.gatewayB.promptsHeld = false);
+        shard.runAfter(400, () -> honest.sendAnswer(400));
+        shard.advanceMillis(queuedMillis + 495);
+        assertThat(script.frames).endsWith("prompt 1");
+        shard.advanceMillis(10);
+        assertThat(script.frames.getLast()).startsWith("cutoff");
+        script.sendAnswer(399);
+        shard.advanceMillis(100);
+
+        assertOutcome("script", true, false);
+    }
+
+    @Test
+    void clusterOfProtocolVersion2KeepsItsRules() {
+        shard.protocolVersion = 2;
+        var script = shard.joinPlayer(shard.gatewayA, "script");
+        var honest = shard.joinPlayer(shard.gatewayB, "honest");
+        openBuzzerQuestion(0);
+        shard.runAfter(400, () -> honest.sendAnswer(400));
+        shard.runAfter(700, () -> script.sendAnswer(110));
+        shard.advanceMillis(1000);
+        shard.protocolVersion = 3;
+        shard.judgeQuestion("script");
+
+        assertThat(shard.getAnswer(1, "honest").judged().evidence().hasPromptDelay())
+                .isFalse();
+        assertOutcome(null, false, false);
+    }
+
+    private void openBuzzerQuestion(long trailingMillis) {
+        var closeAfter = new QuestionSettings.CloseAfter(1, trailingMillis * 1000);
+        shard.openQuestion(1, new QuestionSettings("1", 5_000_000, 100_000, null, closeAfter, List.of(), "00"));
+    }
+
+    private QuestionOutcome assertOutcome(String expectedWinner, boolean expectedFlagged, boolean expectedVerified) {
+        QuestionOutcome outcome = shard.getJudgedRuling(1).outcome();
+        assertThat(outcome.getWinnerId()).isEqualTo(expectedWinner);
+        assertThat(!outcome.getWinnerFlags().isEmpty()).as("flagged").isEqualTo(expectedFlagged);
+        assertThat(outcome.winnerVerified()).as("verified").isEqualTo(expectedVerified);
+        return outcome;
+    }
+}

@@ -1,0 +1,4 @@
+package io.fairbuzz.protocol.host;
+
+/** An answer that arrived after the ruling, and would have won otherwise. {@code reactionUs} is the player's own claim. */
+public record LateAnswer(String playerId, long reactionUs) {}
