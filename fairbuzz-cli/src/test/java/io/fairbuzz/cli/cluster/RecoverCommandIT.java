@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,12 +25,12 @@ class RecoverCommandIT extends ClusterFixture {
 
     @ParameterizedTest
     @ValueSource(strings = {"n1", "n1,n2"})
-    void survivorsServeOldRulingsAndNewRoomsAfterTheOverride(String lostNodes) throws Exception {
+    void survivorsServeOldRulingsAfterTheOverrideAndFillReplacementNodes(String lostNodes) throws Exception {
         cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3)
                 .withJvmOptions(List.of("-XX:TieredStopAtLevel=1"))
                 .withNodeSettings(slot -> {
                     peerAddresses.put(slot.getNodeId(), NodeSlot.HOST + ":" + slot.getPeerPort());
-                    return Map.of();
+                    return Map.of("cluster.rebuild_delay_ms", "3000");
                 }));
         try (HostClient host = new HostClient(getClientOptions("n3"))) {
             Ruling expectedRuling = playEmptyQuestion(host);
@@ -54,6 +55,20 @@ class RecoverCommandIT extends ClusterFixture {
             cluster.waitUntilReady("n3");
             assertThat(host.awaitRuling(expectedRuling.roomId(), 1).join()).isEqualTo(expectedRuling);
             assertThat(playEmptyQuestion(host).roomId()).isNotEqualTo(expectedRuling.roomId());
+
+            cluster.addNodes(1);
+            waitForStatus(
+                    "a replica of each shard on n4",
+                    status -> status.shards().stream()
+                            .allMatch(shard -> shard.replicas().stream()
+                                    .anyMatch(replica -> replica.nodeId().equals("n4")
+                                            && Objects.equals(replica.lagEntries(), 0L))));
+            cluster.addNodes(1);
+            waitForStatus("full replication", status -> status.risks().isEmpty());
+            cluster.stopNode("n3");
+            cluster.restartNode("n3");
+            cluster.waitUntilReady("n3");
+            assertThat(host.awaitRuling(expectedRuling.roomId(), 1).join()).isEqualTo(expectedRuling);
         }
     }
 

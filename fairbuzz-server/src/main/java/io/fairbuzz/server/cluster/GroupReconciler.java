@@ -76,6 +76,16 @@ final class GroupReconciler {
                         .filter(nodeId -> removed ? map.isLive(nodeId) : map.isAvailable(nodeId))
                         .toList();
         Assignment.Move move = assignment.move();
+        // After `recover`, the target may list lost nodes that are no longer members and cannot be added again.
+        List<String> reachableTarget = target.stream()
+                .filter(nodeId -> members.contains(nodeId) || map.isLive(nodeId))
+                .toList();
+        if (reachableTarget.size() < target.size()
+                && reachableTarget.size() > members.size()
+                && reachableTarget.containsAll(members)
+                && mapIsCurrent) {
+            return log.changeMembers(reachableTarget);
+        }
         boolean changeIsDue = !Set.copyOf(members).equals(Set.copyOf(target))
                 || (move != null && move.version() != getCompletedMoveVersion(assignment.shard()));
         // A leader that removed itself would leave the group without one until an election, so it hands over first.

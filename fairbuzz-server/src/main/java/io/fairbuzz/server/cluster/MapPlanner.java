@@ -97,7 +97,7 @@ final class MapPlanner {
                         >= config.rebuildDelay().toMillis())
                 .collect(Collectors.toSet());
         ReplicaPlacer placer = new ReplicaPlacer(map, random);
-        placer.repairGroups(lostNodeIds);
+        placer.repairGroups(lostNodeIds, assignment -> heartbeats.findLeader(assignment) != null);
         boolean settled = heartbeats.getNowMillis() - lastMemberChangeMillis >= SETTLE_MILLIS;
         boolean hasCreatedShards = map.nextShardId > config.firstShardId();
         if (hasCreatedShards ? settled : map.members.size() >= config.initialNodeCount()) {

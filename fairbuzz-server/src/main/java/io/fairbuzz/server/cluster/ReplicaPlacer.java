@@ -79,8 +79,12 @@ final class ReplicaPlacer {
         }
     }
 
-    /** Starts moves off {@code lostNodeIds}, then off draining nodes. */
-    void repairGroups(Set<String> lostNodeIds) {
+    /**
+     * Starts moves off {@code lostNodeIds}, then off draining nodes.
+     *
+     * @param hasLeader true without a live majority for a group that {@code recover} has reduced to its survivors
+     */
+    void repairGroups(Set<String> lostNodeIds, Predicate<Assignment> hasLeader) {
         for (Assignment assignment : map.listAssignments()) {
             if (!assignment.formed()
                     && !assignment.readOnly()
@@ -88,12 +92,12 @@ final class ReplicaPlacer {
                 // It needs all its members to form, and has no rooms. A new shard replaces it.
                 countAssignment(assignment, -1);
                 map.assignments.remove(assignment.shard());
-            } else {
+            } else if (hasLiveMajority(assignment) || hasLeader.test(assignment)) {
                 replaceFirstMatch(assignment, lostNodeIds::contains);
             }
         }
         for (Assignment assignment : map.listAssignments()) {
-            if (assignment.move() == null) {
+            if (assignment.move() == null && hasLiveMajority(assignment)) {
                 replaceFirstMatch(assignment, nodeId -> map.getMember(nodeId).draining());
             }
         }
@@ -123,7 +127,7 @@ final class ReplicaPlacer {
     private void replaceFirstMatch(Assignment assignment, Predicate<String> mustLeave) {
         List<String> current = assignment.getTarget();
         String leaving = current.stream().filter(mustLeave).findFirst().orElse(null);
-        if (leaving == null || !assignment.formed() || !hasLiveMajority(assignment)) {
+        if (leaving == null || !assignment.formed()) {
             return;
         }
         Member candidate = findBestCandidate(removeNode(current, leaving));
