@@ -18,6 +18,8 @@ final class DoubtRecorder {
     private long overdueAt = Simulator.NEVER;
     private long lastPingId;
     private long lastPongId;
+    /** The last ping before a prompt that nothing has acknowledged, or -1. */
+    private long pingIdBeforePrompt = -1;
 
     DoubtRecorder(ClientSocket client) {
         this.client = client;
@@ -30,6 +32,7 @@ final class DoubtRecorder {
             lastPingId = ping.id();
             awaitReply();
         } else if (message instanceof ServerMessage.Prompt) {
+            pingIdBeforePrompt = lastPingId;
             awaitReply();
         }
     }
@@ -41,7 +44,10 @@ final class DoubtRecorder {
         } else if (message instanceof ClientMessage.Answer answer && lastPongId < lastPingId) {
             client.player.getAnswer(answer.question()).arrivedBeforePong = true;
         }
-        if (lastPongId < lastPingId) {
+        if (!(message instanceof ClientMessage.Pong) || lastPongId > pingIdBeforePrompt) {
+            pingIdBeforePrompt = -1;
+        }
+        if (lastPongId < lastPingId || pingIdBeforePrompt >= 0) {
             awaitReply();
         }
     }
