@@ -1,0 +1,130 @@
+package io.fairbuzz.core.primary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.MemoryStore;
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.ReplicaPacket;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class AgeExchangeTest {
+    private static final String ROOM = "r0-0123456789abcdef";
+
+    private long trueTime;
+    private int protocolVersion = GatewayPacket.AgeQuery.PROTOCOL_VERSION;
+    private final Replica survivor = new Replica(1);
+    private final Replica restarted = new Replica(2);
+
+    /** Has applied an opening at true time 0, which only a reading of clock 1 precedes. */
+    private final class Replica implements ReplicaEnvironment {
+        final Queue<GatewayPacket> sentPackets = new ArrayDeque<>();
+        final ShardState state = new ShardState(new Archive(new MemoryStore()));
+        final QuestionAges ages = new QuestionAges(this);
+        final AgeExchange exchange = new AgeExchange(this, state, ages);
+        private final long clockId;
+
+        Replica(long clockId) {
+            this.clockId = clockId;
+            for (LogRecord record : List.of(
+                    new LogRecord.CreateRoom(ROOM, new RoomSettings(1_000_000, 3_000_000)),
+                    new LogRecord.MarkClock(1, 1_000_000_000),
+                    new LogRecord.OpenQuestion(
+                            ROOM, 1, new QuestionSettings("1", 600_000, 0, null, null, List.of(), "00")))) {
+                state.applyRecord(record);
+                ages.observeRecord(record, true, readClock());
+            }
+        }
+
+        @Override
+        public long readClock() {
+            return clockId * 1_000_000_000 + trueTime;
+        }
+
+        @Override
+        public long getClockId() {
+            return clockId;
+        }
+
+        @Override
+        public int getProtocolVersion() {
+            return protocolVersion;
+        }
+
+        @Override
+        public List<String> listOtherReplicas() {
+            return List.of("other");
+        }
+
+        @Override
+        public void sendToReplica(String nodeId, GatewayPacket packet) {
+            sentPackets.add(GatewayPacket.read(new BinaryReader(packet.encode())));
+        }
+
+        @Override
+        public void appendEntry(long term, byte[] entry) {}
+
+        @Override
+        public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {}
+
+        @Override
+        public String findLeader() {
+            return null;
+        }
+
+        @Override
+        public boolean isAcceptingPlayers() {
+            return true;
+        }
+    }
+
+    @Test
+    void packetDelaysWidenTheBoundsAroundTheTrueAge() {
+        trueTime = 5_000_000;
+        restarted.exchange.startTakeover();
+        restarted.exchange.sendDueQueries();
+        trueTime += 100_000;
+        survivor.exchange.answerQuery("other", (GatewayPacket.AgeQuery) restarted.sentPackets.remove());
+        trueTime += 200_000;
+        assertThat(restarted.exchange.isDelayingTakeover()).isTrue();
+        restarted.exchange.receiveReport((GatewayPacket.AgeReport) survivor.sentPackets.remove());
+
+        long now = restarted.readClock();
+        assertThat(restarted.exchange.isDelayingTakeover()).isFalse();
+        assertThat(restarted.ages.getAge(ROOM, now).getMaxMicros(now)).isBetween(5_405_000L, 5_415_000L);
+        assertThat(restarted.ages.getAge(ROOM, now).getMinMicros(now)).isBetween(5_085_000L, 5_095_000L);
+    }
+
+    @Test
+    void reportForAnEarlierProcessIsIgnored() {
+        survivor.exchange.answerQuery("other", new GatewayPacket.AgeQuery(3, 0));
+        restarted.exchange.receiveReport((GatewayPacket.AgeReport) survivor.sentPackets.remove());
+        assertThat(restarted.ages.countBoundedAges()).isZero();
+    }
+
+    @Test
+    void takeoverProceedsWithoutAReply() {
+        restarted.exchange.startTakeover();
+        for (; trueTime <= 600_000; trueTime += 10_000) {
+            restarted.exchange.sendDueQueries();
+        }
+        assertThat(restarted.exchange.isDelayingTakeover()).isFalse();
+    }
+
+    @Test
+    void nodesOfTheEarlierProtocolAreNotQueried() {
+        protocolVersion--;
+        restarted.exchange.startTakeover();
+        restarted.exchange.sendDueQueries();
+        assertThat(restarted.sentPackets).isEmpty();
+        assertThat(restarted.exchange.isDelayingTakeover()).isFalse();
+    }
+}
