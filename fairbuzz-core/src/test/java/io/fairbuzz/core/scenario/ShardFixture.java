@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One room on one replica with two gateways, a manual clock and a log whose commits can be held. Every packet passes through its codec. */
 final class ShardFixture implements ReplicaEnvironment {
@@ -59,6 +60,7 @@ final class ShardFixture implements ReplicaEnvironment {
         final long id;
         final Gateway core;
         final SilenceMonitor silenceMonitor = new SilenceMonitor();
+        final AtomicLong acceptanceLease = silenceMonitor.addAcceptanceLease();
         final Queue<Runnable> inbox = new ArrayDeque<>();
         boolean paused;
         boolean promptsHeld;
@@ -104,7 +106,7 @@ final class ShardFixture implements ReplicaEnvironment {
             if (!paused) {
                 while (!promptsHeld && core.sendQueuedPrompts()) {}
                 core.tick(now, new GatewayLoad(false, packetsQueued, false, 0));
-                silenceMonitor.setAcceptingUntil(id, core.getAcceptingUntil());
+                acceptanceLease.set(core.getAcceptingUntil());
             }
         }
     }

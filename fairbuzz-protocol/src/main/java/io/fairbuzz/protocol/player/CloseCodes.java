@@ -27,5 +27,8 @@ public final class CloseCodes {
     /** Protocol violation, rate limit or slow consumer. */
     public static final int POLICY_VIOLATION = 4004;
 
+    /** From a script, which cannot send {@link #GOING_AWAY}: the session has ended, and the seat is kept. */
+    public static final int SESSION_ENDED = 4005;
+
     private CloseCodes() {}
 }

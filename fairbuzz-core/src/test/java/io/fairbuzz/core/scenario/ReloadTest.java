@@ -1,0 +1,98 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.QuestionSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A page that closes is awaited only until its ordinary deadline, and its successor times from its first prompt. */
+class ReloadTest {
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection page = shard.joinPlayer(shard.gatewayA, "player");
+    final TestConnection other = shard.joinPlayer(shard.gatewayB, "other");
+
+    ReloadTest() {
+        shard.advanceMillis(5000);
+    }
+
+    @Test
+    void closedPageIsAwaitedUntilTheCutoffPlusItsAllowance() {
+        page.session.onSessionEnded();
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(1290);
+        assertThat(other.ruling).isNull();
+        shard.advanceMillis(40);
+        assertThat(other.ruling).isNotNull();
+    }
+
+    @Test
+    void fallingCutoffShortensTheWaitForAClosedPage() {
+        page.session.onSessionEnded();
+        var closeAfter = new QuestionSettings.CloseAfter(1, 100_000);
+        shard.openQuestion(1, new QuestionSettings("1", 60_000_000, 0, null, closeAfter, List.of(), "00"));
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(1130);
+        assertThat(other.ruling).isNotNull();
+    }
+
+    @Test
+    void closeDoesNotShortenTheWaitForALostPlayer() {
+        shard.openQuestion(1, 600);
+        page.session.onClosed(false);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.joinPlayer(shard.gatewayA, "player").session.onSessionEnded();
+        shard.advanceMillis(7500);
+        assertThat(other.ruling).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheFirstPromptedSessionTimesFromItsPrompt(boolean failsOver) {
+        Runnable advance = () -> {
+            shard.advanceMillis(1000);
+            if (failsOver) {
+                shard.failOver();
+            }
+            shard.advanceMillis(1000);
+        };
+        page.session.onSessionEnded();
+        shard.advanceMillis(100);
+        shard.openQuestion(1, 10_000);
+        advance.run();
+        var first = joinSession("session-2");
+        assertThat(first.frames).containsExactly("welcome", "prompt 1");
+        assertThat(first.elapsedMicros).isEqualTo(Durations.UNKNOWN);
+
+        first.session.onSessionEnded();
+        advance.run();
+        assertThat(joinSession("session-3").elapsedMicros).isGreaterThanOrEqualTo(4_000_000);
+    }
+
+    @Test
+    void reloadedWinnerIsNotVerified() {
+        page.session.onSessionEnded();
+        shard.advanceMillis(100);
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(400);
+        other.sendAnswer(400);
+        shard.advanceMillis(2000);
+        var reloaded = joinSession("session-2");
+        shard.advanceMillis(250);
+        reloaded.sendAnswer(250);
+        shard.advanceMillis(100);
+        assertThat(other.ruling.summary().winner()).isEqualTo("player");
+        assertThat(other.ruling.summary().winnerVerified()).isFalse();
+    }
+
+    private TestConnection joinSession(String sessionId) {
+        return shard.joinPlayer(shard.gatewayB, "player", sessionId);
+    }
+}

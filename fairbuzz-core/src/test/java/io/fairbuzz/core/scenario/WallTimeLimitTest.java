@@ -1,0 +1,45 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.model.CloseEvidence;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The wall-time limit counts the time under all running primaries, and no other time. */
+class WallTimeLimitTest {
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection lost = shard.joinPlayer(shard.gatewayA, "lost");
+    final TestConnection other = shard.joinPlayer(shard.gatewayB, "other");
+
+    WallTimeLimitTest() {
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        lost.session.onClosed(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2200, 7200})
+    void failoversDoNotRestartTheLimit(int intervalMillis) {
+        long elapsedMillis = 0;
+        for (; other.ruling == null && elapsedMillis < 100_000; elapsedMillis += intervalMillis) {
+            shard.failOver();
+            shard.advanceMillis(intervalMillis);
+        }
+        assertThat(elapsedMillis).isBetween(63_600L, 73_000L);
+        assertThat(other.ruling.summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
+    }
+
+    @Test
+    void outageDoesNotUseUpTheLimit() {
+        shard.advanceMillis(6000);
+        shard.now += 100_000_000;
+        shard.failOver();
+        shard.advanceMillis(8000);
+        shard.joinPlayer(shard.gatewayB, "lost").sendAnswer(lost.prompt, 200);
+        shard.advanceMillis(100);
+        assertThat(other.ruling.summary().winner()).isEqualTo("lost");
+    }
+}
