@@ -135,6 +135,9 @@ final class AnswerRecorder {
                         simulator.getTime());
             }
         }
+        if (state.close() != null && state.close().hasCollectionLimit()) {
+            question.record.collectionLimitUs = state.close().collectionLimitMicros();
+        }
         if (state.outcome() != null) {
             hostOutcome = Check.P1_RULING_NEVER_CHANGES.requireUnchanged(this, hostOutcome, state.outcome());
         }
@@ -157,6 +160,9 @@ final class AnswerRecorder {
                 && player.hadOneConnection(sentAt - Fault.RECOVERY_MICROS, record.replyReadAt)) {
             record.exactRoundTripUs = arrivedAt - record.promptReadAt;
             checkUndisturbedAnswer();
+        }
+        if (intent.behavior() == Intent.Behavior.ECHO_CUTOFF && player.id.equals(question.record.ruling.winner())) {
+            checkEchoWin();
         }
         if (record.status != null && hostOutcome != null) {
             ServerMessage.Outcome outcome = RulingFrames.convertOutcome(hostOutcome);
@@ -202,6 +208,20 @@ final class AnswerRecorder {
                 () -> this + " maxRoundTripMicros=" + maxRoundTripMicros + " has " + evidence);
     }
 
+    /** Only a client that delays its control pongs, and so equals a slower link, can avoid the flag. */
+    private void checkEchoWin() {
+        simulator.incrementCounter("ruling.echo_winner");
+        Check.P6_CUTOFF_ECHO_IS_FLAGGED.require(
+                !question.record.ruling.winnerVerified() && (isFlagged() || player.cheat == Cheat.NATIVE_CLIENT),
+                () -> this + " won with " + evidence);
+    }
+
+    private boolean isFlagged() {
+        return question.record.ruling.ranking().stream()
+                .anyMatch(entry ->
+                        entry.playerId().equals(player.id) && !entry.flags().isEmpty());
+    }
+
     private void checkUndisturbedAnswer() {
         Check.P3_DISTURBANCE_HAS_A_CAUSE.require(
                 !record.hasReceipt() || !evidence.failover() || hadCauseForDoubt(), () -> this + " has " + evidence);
@@ -214,11 +234,7 @@ final class AnswerRecorder {
         if (player.link.kind == PlayerLink.Kind.STEADY_SLOW
                 && hadEstablishedConnection()
                 && record.honesty == Honesty.HONEST) {
-            Check.P6_STEADY_LINK_IS_NOT_FLAGGED.require(
-                    question.record.ruling.ranking().stream()
-                            .noneMatch(entry -> entry.playerId().equals(player.id)
-                                    && !entry.flags().isEmpty()),
-                    () -> this + " was flagged with " + evidence);
+            Check.P6_STEADY_LINK_IS_NOT_FLAGGED.require(!isFlagged(), () -> this + " was flagged with " + evidence);
         }
     }
 

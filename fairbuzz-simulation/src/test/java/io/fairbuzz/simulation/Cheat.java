@@ -33,7 +33,10 @@ enum Cheat {
         if (this == NATIVE_CLIENT) {
             return Honesty.INFLATE_RTT;
         }
-        return this == PAGE_SCRIPT || behavior == Intent.Behavior.UNDERSTATE || behavior.isWithholding()
+        return this == PAGE_SCRIPT
+                        || behavior == Intent.Behavior.UNDERSTATE
+                        || behavior == Intent.Behavior.ECHO_CUTOFF
+                        || behavior.isWithholding()
                 ? Honesty.UNDER_REPORT
                 : Honesty.HONEST;
     }

@@ -14,6 +14,8 @@ record Intent(Behavior behavior, long reactionMicros, String choice) {
         CONFLICT,
         OVERSTATE,
         UNDERSTATE,
+        /** Answers when a cutoff frame arrives, and reports the shortest valid time. */
+        ECHO_CUTOFF,
         /** Sends no pass, and the answer only after seconds. */
         WITHHOLD,
         /** Withholds the {@code displayed} frame too. */

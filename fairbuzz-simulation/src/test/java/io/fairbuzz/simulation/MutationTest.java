@@ -76,6 +76,21 @@ class MutationTest {
                 "return unexplainedMicros >",
                 "return false && unexplainedMicros >",
                 "unflagged_understatement"),
+        IGNORE_PROMPT_DELAY(
+                "model/AnswerEvidence.java",
+                "? maxRoundTripMicros + promptDelayMillis * 1000",
+                "? maxRoundTripMicros",
+                "wrongly_verified_winner"),
+        SKIP_CUTOFF_HOLD(
+                "gateway/GatewayRoom.java", "current.cutoffHoldMicros = holdMicros;", "", "P6_CUTOFF_ECHO_IS_FLAGGED"),
+        DISQUALIFIED_ANSWER_LOWERS_CUTOFF("round/Round.java", "disqualifiedPlayers.add(playerId);", "", "wrong_cutoff"),
+        SKIP_SUCCESSOR_PAST_CUTOFF(
+                "log/Judgements.java", "header.evidence().hasCollectionLimit()", "false", "wrong_judgement"),
+        SKIP_LATE_WINNER(
+                "log/LateWinners.java",
+                "return late.evidence().hasPromptDelay();",
+                "return false;",
+                "wrong_late_winner"),
         ALWAYS_VERIFY(
                 "timing/DelayFlags.java",
                 "return roundTripMicros !=",

@@ -67,9 +67,12 @@ final class RoomRecorder {
     /** The host names only rooms and questions that it knows to be durable, so no failure is a true reply. */
     void recordReply(HostRequest request, long sentAt, HostReply reply) {
         Supplier<String> detail = () -> request + " sent at " + sentAt + " got " + reply;
-        Check.P1_NO_STALE_NEGATIVE.require(!(reply instanceof HostReply.Failure), detail);
+        Check.P1_NO_STALE_NEGATIVE.require(
+                !(reply instanceof HostReply.Failure) || isUnseatedPlayer(request, reply), detail);
         if (reply instanceof HostReply.RulingPage page) {
             getQuestion(page.summary().question()).recordPage(page);
+        } else if (reply instanceof HostReply.QuestionList list) {
+            list.questions().forEach(listed -> getQuestion(listed.question()).recordOutcome(listed.ruling()));
         } else if (reply instanceof HostReply.FeedPage page) {
             recordFeed(page.rulings(), sentAt);
         } else if (request instanceof HostRequest.GetRuling read) {
@@ -97,6 +100,13 @@ final class RoomRecorder {
                         .map(example ->
                                 example.getKey() + ": " + example.getValue().getFirst())
                         .collect(Collectors.joining("\n  ")));
+    }
+
+    /** The host may disqualify a player who had no seat at the opening. */
+    private boolean isUnseatedPlayer(HostRequest request, HostReply reply) {
+        return request instanceof HostRequest.Judge judge
+                && reply.equals(new HostReply.Failure(HostReply.Reason.PLAYER_NOT_FOUND))
+                && getQuestion(judge.question()).answers.get(judge.playerId()).firstDisplayedAt == 0;
     }
 
     private void recordFeed(List<RulingSummary> feed, long sentAt) {

@@ -45,12 +45,20 @@ final class SimulatedHost {
         simulator.traceEvent(() -> "host sends " + request);
         sendRequest(request, _ -> {
             question.record.openedAt = simulator.getTime();
+            if (simulator.drawBoolean(0.15)) {
+                disqualifyPlayer(question, simulator.drawElement(room.players).id);
+            }
             pollRuling(question, last);
         });
     }
 
     private void pollRuling(QuestionRecorder question, boolean last) {
         sendRequest(question.createRulingRequest(), reply -> {
+            if (reply instanceof HostReply.RulingPage page
+                    && page.summary().winner() != null
+                    && simulator.drawBoolean(0.3)) {
+                disqualifyPlayer(question, page.summary().winner());
+            }
             if (!(reply instanceof HostReply.RulingPage)) {
                 simulator.scheduleAfter(simulator.drawMicros(20, 500), () -> pollRuling(question, last));
             } else if (last) {
@@ -68,6 +76,17 @@ final class SimulatedHost {
                 new HostRequest.GetAnswer(room.id, audited.number, simulator.drawElement(room.players).id),
                 RoomRecorder.FEED_REQUEST));
         simulator.scheduleAfter(simulator.drawMicros(0, 3000), () -> sendAttempt(audit, _ -> {}));
+    }
+
+    private void disqualifyPlayer(QuestionRecorder question, String playerId) {
+        if (question.record.ruledAt == 0) {
+            question.record.earlyDisqualifications.put(playerId, Simulator.NEVER);
+        }
+        sendRequest(new HostRequest.Judge(room.id, question.number, playerId, "reason"), reply -> {
+            if (reply instanceof HostReply.Judged) {
+                question.record.earlyDisqualifications.replace(playerId, Simulator.NEVER, simulator.getTime());
+            }
+        });
     }
 
     private QuestionSettings drawSettings() {

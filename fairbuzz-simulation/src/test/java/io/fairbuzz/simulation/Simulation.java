@@ -104,6 +104,7 @@ final class Simulation {
         List<HostRequest> requests = new ArrayList<>(List.of(RoomRecorder.FEED_REQUEST));
         for (QuestionRecorder question : room.questions) {
             requests.add(question.createRulingRequest());
+            requests.add(new HostRequest.GetQuestion(room.id, question.number));
             room.players.forEach(
                     player -> requests.add(new HostRequest.GetAnswer(room.id, question.number, player.id)));
         }

@@ -54,7 +54,12 @@ class SimulationTest {
                                         Findings.Counter.UNDER_REPORT_WINNERS_FLAGGED)
                                 .map(counter -> "history." + counter),
                         Stream.of("player.hedged", "raft.disk_rolled_back", "raft.snapshot_installed"),
-                        Stream.of("ruling.buzzer_cutoff", "ruling.tie"))
+                        Stream.of(
+                                "ruling.buzzer_cutoff",
+                                "ruling.tie",
+                                "ruling.echo_winner",
+                                "outcome.winner_past_cutoff",
+                                "outcome.late_winner"))
                 .flatMap(Function.identity())
                 .toList();
     }

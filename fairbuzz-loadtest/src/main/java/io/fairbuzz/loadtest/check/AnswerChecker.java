@@ -79,7 +79,8 @@ final class AnswerChecker {
     private void checkRulingFrame(PlayerRound round) {
         RoundRecord record = round.record();
         RankingEntry entry = round.entry();
-        if (record.lowestCutoffUs != null && record.lowestCutoffUs < ruling.cutoffUs()) {
+        if (record.lowestCutoffUs != null
+                && record.lowestCutoffUs < round.question().getAwaitedMicros()) {
             addViolation(round, Violation.WRONG_CUTOFF, "was told cutoff_us=" + record.lowestCutoffUs);
         }
         if (record.status == null) {

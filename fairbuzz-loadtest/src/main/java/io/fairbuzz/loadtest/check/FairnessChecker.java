@@ -15,7 +15,7 @@ final class FairnessChecker {
     private static final long MAX_UNFLAGGED_DELAY_MICROS = 1_000_000;
 
     // How much slower than the runner-up a winner can truly be.
-    private static final long MAX_VERIFIED_DEFICIT_MICROS = 50_000;
+
     private static final long MAX_UNFLAGGED_DEFICIT_MICROS = 100_000;
 
     /** No link explains more than 1 s, and more than 1 s of unexplained time is flagged at every rank. */
@@ -68,7 +68,7 @@ final class FairnessChecker {
 
     private void checkHonestAnswer(PlayerRound round) {
         RoundRecord record = round.record();
-        if (!round.isWithinLimits(record.reportedUs, question.ruling().cutoffUs())
+        if (!round.isWithinLimits(record.reportedUs, question.getAwaitedMicros())
                 || ("not_eligible".equals(record.reply) && !round.isCertainlySeated())) {
             return;
         }
@@ -130,8 +130,8 @@ final class FairnessChecker {
     /** A client that also delays its control frames equals a slower link: it can win unflagged, but not verified. */
     private void checkWinner(PlayerRound round) {
         boolean flagged = !leaders.getFirst().flags().isEmpty();
-        long deficitMicros =
-                round.record().trueReactionUs - question.findRivalReactionMicros(question.listContenders());
+        List<Contender> rivals = question.listContenders().stream().skip(1).toList();
+        long deficitMicros = round.record().trueReactionUs - question.findRivalReactionMicros(rivals);
         countIf(round, round.isHonest(), Counter.HONEST_WINNERS);
         countIf(round, round.isHonest() && flagged, Counter.HONEST_WINNERS_FLAGGED);
         if (round.isHonest() && leaders.getFirst().flags().equals(List.of(DELAY_FLAG))) {
@@ -141,8 +141,7 @@ final class FairnessChecker {
         countIf(round, isUnderstated(round) && deficitMicros > 0, Counter.UNDER_REPORT_WINNERS);
         countIf(round, isUnderstated(round) && deficitMicros > 0 && flagged, Counter.UNDER_REPORT_WINNERS_FLAGGED);
         String text = "won with a true reaction " + deficitMicros + " us after the runner-up's or the cutoff";
-        if (question.isWinnerVerified()
-                && (deficitMicros > MAX_VERIFIED_DEFICIT_MICROS || question.reportsWallTimeLimit())) {
+        if (question.isWinnerVerified() && !question.isProvenWin(round.record(), rivals)) {
             findings.addViolation(Violation.WRONGLY_VERIFIED_WINNER, round.describeFailure(text));
         }
         if (!flagged && round.getHonesty() == Honesty.UNDER_REPORT && deficitMicros > MAX_UNFLAGGED_DEFICIT_MICROS) {

@@ -6,6 +6,7 @@ import io.fairbuzz.loadtest.history.QuestionRecord.RulingRead;
 import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.QuestionRules;
+import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.Ruling;
 import java.util.HashMap;
@@ -76,14 +77,17 @@ public final class HistoryChecker {
                 > 1) {
             violations.accept(Violation.CHANGED_RULING, "bytes differ: " + question.reads);
         }
-        RulingChecker.checkRuling(ruling, rules, violations);
+
         RuledQuestion ruled = RuledQuestion.of(room, question, ruling, rules);
+        RulingChecker.checkRuling(ruled, violations);
         if ("time_limit".equals(ruling.closeReason()) && !ruled.reportsWallTimeLimit()) {
             violations.accept(Violation.PROTOCOL_ERROR, "close_reason is time_limit within 60 s of the question");
         }
         findings.wallTimeLimitCount += ruled.reportsWallTimeLimit() ? 1 : 0;
         Map<String, RankingEntry> entries = new HashMap<>();
         ruling.ranking().forEach(entry -> entries.putIfAbsent(entry.playerId(), entry));
+        Outcome outcome = question.outcome;
+        OutcomeChecker outcomeChecker = outcome == null ? null : new OutcomeChecker(ruled, outcome, findings);
         AnswerChecker answerChecker = new AnswerChecker(ruled, findings);
         DeliveryChecker deliveryChecker = new DeliveryChecker(ruled, findings);
         FairnessChecker fairnessChecker = new FairnessChecker(ruled, findings);
@@ -92,6 +96,9 @@ public final class HistoryChecker {
             PlayerRound round = new PlayerRound(ruled, player, record, entries.remove(player.playerId));
             deliveryChecker.checkPlayer(round);
             answerChecker.checkPlayer(round);
+            if (outcomeChecker != null) {
+                outcomeChecker.checkPlayer(round);
+            }
             fairnessChecker.checkPlayer(round);
         }
         entries.values()

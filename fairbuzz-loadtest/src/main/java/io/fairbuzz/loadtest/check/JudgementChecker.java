@@ -8,7 +8,10 @@ import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.FeedEvent;
 import io.fairbuzz.protocol.host.Judgement;
+import io.fairbuzz.protocol.host.LateAnswer;
+import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.Ruling;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +29,10 @@ record JudgementChecker(RoomHistory room, JudgementHistory history, Findings fin
             Ruling ruling = question.ruling;
             if (ruling != null) {
                 checkQuestion(ruling, Contender.listContenders(room, ruling, rulesByRound.apply(question.round)));
+            }
+            Outcome outcome = question.outcome;
+            if (outcome != null) {
+                checkLateWinnerEvents(outcome);
             }
         }
         history.deletions.forEach(this::checkDeletion);
@@ -82,6 +89,16 @@ record JudgementChecker(RoomHistory room, JudgementHistory history, Findings fin
                                 .toList()
                                 .equals(judgements),
                 "question " + question + " has the events " + events);
+    }
+
+    private void checkLateWinnerEvents(Outcome outcome) {
+        List<@Nullable LateAnswer> reported = listEvents(room.roomId).stream()
+                .filter(event -> Objects.equals(event.question(), outcome.question()))
+                .map(FeedEvent::lateAnswer)
+                .toList();
+        if (outcome.lateWinners().stream().anyMatch(late -> Collections.frequency(reported, late) != 1)) {
+            findings.addViolation(Violation.WRONG_LATE_WINNER, "the feed reports " + reported + " for " + outcome);
+        }
     }
 
     private void checkDeletion(JudgementHistory.Deletion deletion) {

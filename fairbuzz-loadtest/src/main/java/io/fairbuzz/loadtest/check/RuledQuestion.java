@@ -19,13 +19,10 @@ import java.util.stream.LongStream;
 record RuledQuestion(
         RoomHistory room, QuestionRecord record, Ruling ruling, QuestionRules rules, long promptedAt, long closedAt) {
     private static final long MIN_WALL_TIME_LIMIT_MICROS = 60_000_000;
+    private static final long MAX_VERIFIED_DEFICIT_MICROS = 50_000;
 
     static RuledQuestion of(RoomHistory room, QuestionRecord record, Ruling ruling, QuestionRules rules) {
-        long promptedAt = room.players.stream()
-                .map(player -> player.findRound(record.round))
-                .mapToLong(round -> round == null ? 0 : round.promptReadAt)
-                .filter(readAt -> readAt != 0)
-                .reduce(record.openedAt, Math::min);
+        long promptedAt = findFirstPromptTime(room, record.round, record.openedAt);
         long closedAt = LongStream.of(record.ruledAt, room.findFirstRulingReadAt(record.round))
                 .filter(readAt -> readAt != 0)
                 .min()
@@ -33,17 +30,32 @@ record RuledQuestion(
         return new RuledQuestion(room, record, ruling, rules, Math.max(record.sentAt, promptedAt), closedAt);
     }
 
+    private static long findFirstPromptTime(RoomHistory room, int question, long maxTime) {
+        return room.players.stream()
+                .map(player -> player.findRound(question))
+                .mapToLong(round -> round == null ? 0 : round.promptReadAt)
+                .filter(readAt -> readAt != 0)
+                .reduce(maxTime, Math::min);
+    }
+
     /** A report that comes too early does not count. */
     boolean reportsWallTimeLimit() {
         return "time_limit".equals(ruling.closeReason()) && closedAt - record.sentAt >= MIN_WALL_TIME_LIMIT_MICROS;
     }
 
-    /**
-     * Returns the reaction time that the first of {@code contenders} has to beat: the second's, or the earliest at which
-     * any player was told to pass.
-     */
-    long findRivalReactionMicros(List<Contender> contenders) {
-        long micros = contenders.size() > 1 ? contenders.get(1).reactionUs() : rules.windowMicros();
+    /** Returns whether {@code winner} beats {@code rivals} even if a second token showed them the room's first prompt. */
+    boolean isProvenWin(RoundRecord winner, List<Contender> rivals) {
+        // The clocks of several workers differ by an unknown offset.
+        long sinceFirstPromptMicros =
+                room.merged ? 0 : winner.inputAt - findFirstPromptTime(room, record.round, winner.inputAt);
+        long deficitMicros = Math.max(winner.trueReactionUs, sinceFirstPromptMicros) - findRivalReactionMicros(rivals);
+        return deficitMicros <= MAX_VERIFIED_DEFICIT_MICROS && !reportsWallTimeLimit();
+    }
+
+    /** Returns the reaction time of the first of {@code rivals}, at most the earliest at which any player was told to pass. */
+    long findRivalReactionMicros(List<Contender> rivals) {
+        long micros =
+                rivals.isEmpty() ? rules.windowMicros() : rivals.getFirst().reactionUs();
         for (PlayerRecord player : room.players) {
             RoundRecord round = player.findRound(record.round);
             if (round != null && round.lowestCutoffUs != null) {
@@ -51,6 +63,11 @@ record RuledQuestion(
             }
         }
         return micros;
+    }
+
+    /** Returns the longest reaction time that the room is known to have awaited. */
+    long getAwaitedMicros() {
+        return Math.max(ruling.cutoffUs(), record.collectionLimitUs);
     }
 
     List<Contender> listContenders() {

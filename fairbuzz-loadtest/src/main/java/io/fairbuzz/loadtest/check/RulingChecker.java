@@ -13,12 +13,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
-/** Checks a ruling against its question alone: order, ranks, duplicates, winner and cutoff. */
+/** Checks a ruling against its question: order, ranks, duplicates, winner and cutoff. */
 final class RulingChecker {
     private RulingChecker() {}
 
-    static void checkRuling(Ruling ruling, QuestionRules rules, BiConsumer<Violation, String> violations) {
+    static void checkRuling(RuledQuestion question, BiConsumer<Violation, String> violations) {
+        Ruling ruling = question.ruling();
+        QuestionRules rules = question.rules();
         List<RankingEntry> ranking = ruling.ranking();
         Comparator<RankingEntry> order = Comparator.comparingLong(RankingEntry::reactionUs)
                 .thenComparing(entry -> computeTieBreaker(ruling, entry.playerId()), Arrays::compareUnsigned);
@@ -46,8 +49,12 @@ final class RulingChecker {
                     "winner=%s ranked_count=%d, expected %s and %d"
                             .formatted(ruling.winner(), ruling.rankedCount(), expectedWinner, ranking.size()));
         }
-        long expectedCutoffMicros = computeCutoffMicros(rules, qualifying);
-        if (ruling.cutoffUs() != expectedCutoffMicros) {
+        // An answer that raced its player's disqualification may or may not lower the cutoff.
+        long expectedCutoffMicros =
+                computeCutoffMicros(rules, qualifying, playerId -> answeredAfterDisqualification(question, playerId));
+        long maxCutoffMicros =
+                computeCutoffMicros(rules, qualifying, question.record().earlyDisqualifications::containsKey);
+        if (ruling.cutoffUs() < expectedCutoffMicros || ruling.cutoffUs() > maxCutoffMicros) {
             violations.accept(
                     Violation.WRONG_CUTOFF, "cutoff_us=" + ruling.cutoffUs() + ", expected " + expectedCutoffMicros);
         } else if (!ranking.isEmpty() && ranking.getLast().reactionUs() > ruling.cutoffUs()) {
@@ -55,7 +62,20 @@ final class RulingChecker {
         }
     }
 
-    private static long computeCutoffMicros(QuestionRules rules, List<RankingEntry> qualifying) {
+    private static boolean answeredAfterDisqualification(RuledQuestion question, String playerId) {
+        Long disqualifiedAt = question.record().earlyDisqualifications.get(playerId);
+        return disqualifiedAt != null
+                && question.room().players.stream()
+                        .filter(player -> player.playerId.equals(playerId))
+                        .map(player -> player.findRound(question.record().round))
+                        .anyMatch(record -> record != null && record.inputAt > disqualifiedAt);
+    }
+
+    private static long computeCutoffMicros(
+            QuestionRules rules, List<RankingEntry> entries, Predicate<String> isIgnored) {
+        List<RankingEntry> qualifying = entries.stream()
+                .filter(entry -> !isIgnored.test(entry.playerId()))
+                .toList();
         QuestionRules.CloseAfter closeAfter = rules.closeAfter();
         if (closeAfter == null || qualifying.size() < closeAfter.answerCount()) {
             return rules.windowMicros();

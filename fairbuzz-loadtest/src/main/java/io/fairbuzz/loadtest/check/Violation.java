@@ -24,7 +24,7 @@ public enum Violation {
     FALSE_REFUSAL_REASON,
     /** An understated time that the server promises to refuse or flag was ranked without a flag. */
     UNFLAGGED_UNDERSTATEMENT,
-    /** The winner is verified despite the wall-time limit, or a true reaction over 50 ms slower than the runner-up's. */
+    /** The winner is verified despite the wall-time limit, or over 50 ms slower than the runner-up, counted from the room's first prompt. */
     WRONGLY_VERIFIED_WINNER,
     /** Copies of one answer got different replies. */
     INCONSISTENT_REPLY,
@@ -32,6 +32,8 @@ public enum Violation {
     MISSING_DELIVERY,
     /** An acknowledged judgement is missing or repeated in an outcome or the feed, or its winner is wrong. */
     WRONG_JUDGEMENT,
+    /** An outcome omits an honest late answer that would have won, or reports one that would not. */
+    WRONG_LATE_WINNER,
     /** A deleted room is still readable, or the feed does not report its deletion exactly once. */
     INCOMPLETE_DELETION,
     /** A correct client got an error frame, lost its session, or was treated as not seated. */

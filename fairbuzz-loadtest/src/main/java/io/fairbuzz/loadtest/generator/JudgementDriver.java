@@ -87,6 +87,9 @@ final class JudgementDriver {
             for (Judgement judgement : history.acknowledged) {
                 readOutcome(judgement);
             }
+            for (QuestionRecord question : room.questions) {
+                question.outcome = callWithRetry(() -> client.getOutcome(room.roomId, question.round));
+            }
             for (JudgementHistory.Deletion deletion : history.deletions) {
                 history.events.addAll(eventsByRoom.getOrDefault(deletion.roomId(), List.of()));
                 readDeletedRuling(deletion);

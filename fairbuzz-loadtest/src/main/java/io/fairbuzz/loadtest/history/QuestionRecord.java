@@ -1,7 +1,10 @@
 package io.fairbuzz.loadtest.history;
 
+import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.Ruling;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,15 @@ public final class QuestionRecord {
 
     /** The {@code unexplained_delay_ms} of a flagged winner's evidence, in microseconds. */
     public volatile @Nullable Long winnerUnexplainedUs;
+
+    /** The outcome after the last judgement and the last answer, if the host read it. */
+    public volatile @Nullable Outcome outcome;
+
+    /** From the evidence of a buzzer question, if the host read any; else 0. */
+    public long collectionLimitUs;
+
+    /** When the host read the acknowledgement of each disqualification that it sent before the ruling, by player ID. */
+    public Map<String, Long> earlyDisqualifications = new HashMap<>();
 
     /** Each read is a long poll of the opened question, or began after a player or the host had seen the ruling. */
     public List<RulingRead> reads = new CopyOnWriteArrayList<>();

@@ -28,8 +28,12 @@ public final class RoomHistory {
     /** Null unless this worker judged the room's questions. */
     public @Nullable JudgementHistory judgements;
 
+    /** Whether several workers recorded the players. */
+    public boolean merged;
+
     /** Adds another worker's part of this room, and returns this history. */
     public RoomHistory addPart(RoomHistory part) {
+        merged = true;
         gateways.addAll(part.gateways);
         judgements = judgements == null ? part.judgements : judgements;
         questions.addAll(part.questions);

@@ -11,6 +11,7 @@ import io.fairbuzz.loadtest.history.QuestionRecord.RulingRead;
 import io.fairbuzz.loadtest.history.RoomFixture;
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.loadtest.workload.Workloads;
+import io.fairbuzz.protocol.host.LateAnswer;
 import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.Collections;
@@ -93,6 +94,20 @@ class HistoryCheckerTest {
                     room.winnerVerified = true;
                     room.publishRuling("a", "b", "c");
                 }),
+                new Defect(Violation.WRONGLY_VERIFIED_WINNER, "450 ms after the room's first prompt", room -> {
+                    room.winnerVerified = true;
+                    room.publishRuling("a", "b", "c");
+                }),
+                new Defect(Violation.WRONG_JUDGEMENT, "the runner-up is skipped", room -> room.publishOutcome("c")),
+                new Defect(
+                        Violation.WRONG_LATE_WINNER,
+                        "an accepted answer",
+                        room -> room.publishOutcome("b", new LateAnswer("c", 250_000))),
+                new Defect(Violation.WRONG_LATE_WINNER, "omitted", room -> {
+                    room.getRound("b").reply = "late";
+                    room.publishRuling("a", "c");
+                    room.publishOutcome("c");
+                }),
                 new Defect(Violation.WRONGLY_VERIFIED_WINNER, "at the wall-time limit", room -> {
                     room.winnerVerified = true;
                     room.closeReason = "time_limit";
@@ -170,6 +185,7 @@ class HistoryCheckerTest {
 
     @Test
     void correctHistoryPasses() {
+        fixture.publishOutcome("b");
         fixture.addJudgements();
         Findings findings = checkHistory("");
         assertThat(findings.hasFailure()).isFalse();
@@ -345,6 +361,17 @@ class HistoryCheckerTest {
         assertThat(checkHistory(buzzerMode).violations).containsOnlyKeys(Violation.RECEIPT_NOT_HONORED);
         fixture.getRound("c").status = "unranked";
         assertThat(checkHistory(buzzerMode).hasFailure()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "700000, 0"})
+    void answerAfterADisqualificationMustLowerNoCutoff(long disqualifiedAfterMicros, int expectedCount) {
+        fixture.cutoffMicros = 400_000;
+        fixture.publishRuling("a", "b", "c");
+        fixture.question.earlyDisqualifications.put("a", START_AT + disqualifiedAfterMicros);
+
+        assertThat(checkHistory("'question': {'close_after': {'answer_count': 1, 'trailing_ms': 200}}").violations)
+                .hasSize(expectedCount);
     }
 
     private Findings checkHistory(String workloadFields) {

@@ -2,12 +2,16 @@ package io.fairbuzz.loadtest.history;
 
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.protocol.host.FeedEvent;
+import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.Judgement;
+import io.fairbuzz.protocol.host.LateAnswer;
+import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The correct history of one question. Prompts are read 5 ms after it is sent; players a, b and c react in 200, 300
@@ -68,6 +72,27 @@ public final class RoomFixture {
                 "deleted", new ArrayList<>(List.of(410)), new ArrayList<>(List.of(410, 503))));
         room.judgements = history;
         return history;
+    }
+
+    /** Records the outcome after the disqualification of player a. */
+    public void publishOutcome(String winnerId, LateAnswer... lateWinners) {
+        var winner = new RankingEntry(2, winnerId, getRound(winnerId).reportedUs, null, null, List.of());
+        question.outcome = HostJson.MAPPER.convertValue(
+                Map.of(
+                        "room_id",
+                        "room",
+                        "question",
+                        1,
+                        "winner",
+                        winnerId,
+                        "winner_entry",
+                        winner,
+                        "judgements",
+                        addJudgements().acknowledged,
+                        "late_winners",
+                        lateWinners),
+                Outcome.class);
+        room.judgements = null;
     }
 
     /** Stores a ruling that ranks {@code playerIds} in the given order, and delivers it to every player. */
