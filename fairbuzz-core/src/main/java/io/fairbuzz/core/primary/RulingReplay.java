@@ -8,6 +8,7 @@ import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.OutcomeNotice;
@@ -19,8 +20,10 @@ import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.core.model.SharedRuling;
 import io.fairbuzz.core.stream.PrimaryMessage;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,13 +44,17 @@ final class RulingReplay {
     private final Archive archive;
     private @Nullable SharedParts cachedParts;
 
+    /** The outcomes of the most recently judged questions, oldest first. Null until the first use. */
+    private @Nullable SequencedMap<Integer, OutcomeNotice> recentNotices;
+
     RulingReplay(String roomId, ShardState state) {
         this.roomId = roomId;
         this.state = state;
         this.archive = state.getArchive();
     }
 
-    /** Appends the player's last ruling to the welcome, unless the connection has it, and then that question's current outcome. */
+    /** Appends the player's last ruling to the welcome, unless the connection has it, and the current outcomes of that question
+     * and of the player's recently judged ones. */
     void appendLastRuling(Player player, Attachment attachment) {
         Room room = requireNonNull(state.findRoom(roomId));
         int question = player.spectator ? room.getLastRuled() : state.findLastRuledQuestion(room, player.id);
@@ -61,6 +68,33 @@ final class RulingReplay {
         if (question > 0) {
             appendRuling(player, attachment, question);
         }
+        for (OutcomeNotice notice : getRecentNotices().values()) {
+            if (notice.question() < Math.min(firstMissed, question) && mayHavePlayed(room, player, notice.question())) {
+                attachment.stream.appendMessage(new PrimaryMessage.Outcome(attachment.handle, notice));
+            }
+        }
+    }
+
+    private boolean mayHavePlayed(Room room, Player player, int question) {
+        Seat seat = room.findSeat(player.id);
+        return player.spectator
+                || (seat != null && seat.firstQuestion() <= question)
+                || archive.findDeparture(roomId, player.id) >= question;
+    }
+
+    /** The order of judgements is not stored, so a new primary starts with those of the latest questions. */
+    private SequencedMap<Integer, OutcomeNotice> getRecentNotices() {
+        if (recentNotices == null) {
+            recentNotices = new LinkedHashMap<>();
+            int lastRuled = requireNonNull(state.findRoom(roomId)).getLastRuled();
+            for (int question = Math.max(1, lastRuled - MAX_MISSED_RULING_COUNT); question <= lastRuled; question++) {
+                if (!archive.listJudgements(roomId, question).isEmpty()) {
+                    recentNotices.put(
+                            question, requireNonNull(loadParts(question).notice()));
+                }
+            }
+        }
+        return recentNotices;
     }
 
     private void appendRuling(Player player, Attachment attachment, int question) {
@@ -109,9 +143,13 @@ final class RulingReplay {
 
     /** Requires that {@code question} is ruled and has a judgement. */
     PrimaryMessage createOutcomeMessage(int question) {
-        return new PrimaryMessage.Outcome(
-                PrimaryMessage.Outcome.ALL_CONNECTIONS,
-                requireNonNull(loadParts(question).notice()));
+        SequencedMap<Integer, OutcomeNotice> notices = getRecentNotices();
+        OutcomeNotice notice = requireNonNull(loadParts(question).notice());
+        notices.putLast(question, notice);
+        if (notices.size() > MAX_MISSED_RULING_COUNT + 1) {
+            notices.pollFirstEntry();
+        }
+        return new PrimaryMessage.Outcome(PrimaryMessage.Outcome.ALL_CONNECTIONS, notice);
     }
 
     private SharedParts loadParts(int question) {

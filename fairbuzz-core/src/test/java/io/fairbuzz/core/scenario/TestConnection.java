@@ -4,6 +4,7 @@ import io.fairbuzz.core.gateway.PlayerConnection;
 import io.fairbuzz.core.gateway.PlayerSession;
 import io.fairbuzz.core.gateway.SharedPrompt;
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
@@ -99,6 +100,11 @@ final class TestConnection implements PlayerConnection {
         this.ruling = ruling;
         frames.add("ruling " + ruling.summary().question() + " winner="
                 + ruling.summary().winner() + " " + outcome.getStatus());
+    }
+
+    @Override
+    public void sendOutcome(OutcomeNotice notice) {
+        frames.add("outcome " + notice.question() + " count=" + notice.judgementCount());
     }
 
     @Override
