@@ -1,7 +1,7 @@
 import { bindElement } from './answer-binding.js';
 import { EndpointList } from './endpoint-list.js';
 import { Session } from './session.js';
-import { checkChoice, checkEndpoints, checkInputEvent, checkKeys, checkStandbyMode, checkToken } from './validation.js';
+import { checkChoice, checkEndpoints, checkInputEvent, checkStandbyMode, checkToken } from './validation.js';
 /** @import { ConnectionState, StandbyMode } from './connection-pool.js' */
 /** @import { RoundSummary } from './round-summary.js' */
 /** @import { PlayerEvents, SessionOptions } from './session.js' */
@@ -75,7 +75,7 @@ export class Player {
 
   /**
    * Makes `element` answer on a deliberate primary press that began after the display, timed from its start. A touch
-   * answers once it is known not to be a swipe, or at once if the element has `touch-action: none`.
+   * answers when it ends without having become a swipe, or at once if the element has `touch-action: none`.
    * @param {HTMLElement | SVGElement} element
    * @param {object} [options]
    * @param {string} [options.choice] At most 128 bytes of UTF-8.
@@ -83,10 +83,19 @@ export class Player {
    * @returns {() => void} A function that removes the binding.
    */
   bindAnswer(element, { choice, keys = [] } = {}) {
-    if (!element?.ownerDocument) throw new TypeError(`element must be a DOM element, but is ${element}`);
     if (choice !== undefined) checkChoice(choice);
-    checkKeys(keys);
-    return bindElement(element, keys, (inputEvent) => this.#session.round?.beginPress(inputEvent.timeStamp, choice));
+    return bindElement(element, keys, (inputAtMs) => this.#session.round?.beginPress(inputAtMs, choice));
+  }
+
+  /**
+   * Makes `element` decline the question, on the same presses as `bindAnswer`.
+   * @param {HTMLElement | SVGElement} element
+   * @param {object} [options]
+   * @param {string[]} [options.keys]
+   * @returns {() => void} A function that removes the binding.
+   */
+  bindPass(element, { keys = [] } = {}) {
+    return bindElement(element, keys, (inputAtMs) => this.#session.round?.beginPass(inputAtMs));
   }
 
   /**
@@ -102,7 +111,7 @@ export class Player {
   }
 
   /**
-   * Declines the open question, so that the room does not wait for this player.
+   * Declines the open question, so that the room does not wait for this player. For elements, prefer `bindPass`.
    * @returns {boolean} `false` if there is no question that the player may still answer.
    */
   pass() {

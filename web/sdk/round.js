@@ -11,10 +11,10 @@ const INPUT_DISPATCH_GRACE_MS = 25;
 /** @typedef {Pass & {cause: PassCause}} PassEvent */
 
 /**
- * An input whose reaction time is fixed, but which may not be an answer. Exactly one function must be called.
+ * An input that began after the display. The pass at the cutoff waits until either function is called.
  * @typedef {object} Press
- * @property {() => boolean} commit Returns whether an answer was submitted.
- * @property {() => void} cancel
+ * @property {(addedMs?: number) => boolean} commit Returns whether it was submitted, with `addedMs` more reaction time.
+ * @property {() => void} release `commit` may still follow.
  */
 
 /**
@@ -41,7 +41,8 @@ export class Round {
   #previous;
   #cutoffUs;
   #isOpen;
-  #pendingPressCount = 0;
+  /** @type {Set<Press>} */
+  #pendingPresses = new Set();
   #receivedAtMs = performance.now();
   /** @type {{atMs: number, stopwatch: Stopwatch} | undefined} */
   #display;
@@ -78,25 +79,21 @@ export class Round {
   }
 
   /**
-   * Measures the reaction. The pass at the cutoff waits until the press is committed or canceled.
+   * Measures the reaction of an input that may become an answer.
    * @param {number} inputAtMs
    * @param {string | undefined} choice
    * @returns {Press | undefined} `undefined` if the round was not open and displayed at `inputAtMs`.
    */
   beginPress(inputAtMs, choice) {
-    if (!this.#isOpen || !this.#display || inputAtMs < this.#display.atMs) return undefined;
-    const reactionUs = Math.round(this.#display.stopwatch.getElapsedMs(inputAtMs) * 1000);
-    this.#pendingPressCount++;
-    return {
-      commit: () => {
-        this.#pendingPressCount--;
-        return this.#submitAnswer(reactionUs, choice);
-      },
-      cancel: () => {
-        this.#pendingPressCount--;
-        this.#schedulePass();
-      },
-    };
+    return this.#createPress(inputAtMs, (reactionUs) => this.#submitAnswer(reactionUs, choice));
+  }
+
+  /**
+   * Like `beginPress`, for an input that may become a pass.
+   * @param {number} inputAtMs
+   */
+  beginPass(inputAtMs) {
+    return this.#createPress(inputAtMs, () => this.pass('declined'));
   }
 
   /**
@@ -136,6 +133,29 @@ export class Round {
   }
 
   /**
+   * @param {number} inputAtMs
+   * @param {(reactionUs: number) => boolean} submit
+   * @returns {Press | undefined}
+   */
+  #createPress(inputAtMs, submit) {
+    if (!this.#isOpen || !this.#display || inputAtMs < this.#display.atMs) return undefined;
+    const reactionMs = this.#display.stopwatch.getElapsedMs(inputAtMs);
+    /** @type {Press} */
+    const press = {
+      commit: (addedMs = 0) => {
+        this.#pendingPresses.delete(press);
+        return submit(Math.round((reactionMs + addedMs) * 1000));
+      },
+      release: () => {
+        this.#pendingPresses.delete(press);
+        this.#schedulePass();
+      },
+    };
+    this.#pendingPresses.add(press);
+    return press;
+  }
+
+  /**
    * @param {number} reactionUs
    * @param {string | undefined} choice
    */
@@ -151,7 +171,7 @@ export class Round {
   }
 
   #passAtCutoff() {
-    if (this.#pendingPressCount > 0) return;
+    if (this.#pendingPresses.size > 0) return;
     this.pass(this.#cutoffUs < this.#prompt.answer_window_ms * 1000 ? 'cutoff' : 'window');
   }
 

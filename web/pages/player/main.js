@@ -1,5 +1,6 @@
 import { joinRoom } from '../../sdk/index.js';
 import { getElement, setText } from '../shared/dom.js';
+import { CorrectionsView } from './corrections-view.js';
 import { describeConnection, describeProgress, describeResult } from './notices.js';
 import { QuestionView } from './question-view.js';
 import { hideRanking, showRanking } from './ranking-view.js';
@@ -24,6 +25,7 @@ if (token) {
 /** @param {Player} player */
 function addListeners(player) {
   const view = new QuestionView(player);
+  const corrections = new CorrectionsView();
 
   /**
    * A reply or judgement can arrive when the next question is already displayed.
@@ -55,6 +57,7 @@ function addListeners(player) {
   });
   player.on('ruling', (ruling) => {
     const { question } = ruling;
+    corrections.recordResult(ruling);
     if (question < displayed.question) return;
     if (question > displayed.question) displayed = { question };
     view.showRuledQuestion(question, player.getRound(question)?.prompt ?? 'Result');
@@ -65,7 +68,11 @@ function addListeners(player) {
   player.on('pass', ({ question }) => updateRound(question));
   player.on('refusal', ({ question }) => updateRound(question));
   player.on('receipt', ({ question }) => updateRound(question, { hasReceipt: true }));
-  player.on('judgement', (judgement) => updateRound(judgement.question, { judgement }));
+  player.on('judgement', (judgement) => {
+    if (judgement.question < displayed.question) corrections.showJudgement(judgement, playerId);
+    corrections.recordResult(judgement);
+    updateRound(judgement.question, { judgement });
+  });
   player.on('error', () =>
     showNotice({ title: 'Something went wrong', detail: 'Reload this page to continue.', severity: 'failure' }),
   );

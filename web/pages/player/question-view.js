@@ -5,6 +5,10 @@ import { parsePrompt } from '../shared/format.js';
 /** Values of `data-text-size` in player.css, largest first. */
 const TEXT_SIZES = ['large', 'medium', 'small'];
 
+/** A shortcut is one key, because the first key of a longer one would answer. */
+const DIGIT_KEYS = '123456789';
+const LETTER_KEYS = 'ABCDEFGHIJKLMNOPQRSTUVWXYZ';
+
 /** The question's text, countdown and answer controls. */
 export class QuestionView {
   #player;
@@ -19,7 +23,8 @@ export class QuestionView {
   /** @param {Player} player */
   constructor(player) {
     this.#player = player;
-    this.#passButton.addEventListener('click', () => player.pass());
+    player.bindPass(this.#passButton);
+    visualViewport?.addEventListener('resize', updateScrollability);
   }
 
   showWaiting() {
@@ -30,10 +35,14 @@ export class QuestionView {
   showPrompt(message) {
     const { text, choices } = parsePrompt(message.prompt);
     this.#showHeading('open', `Question ${message.question}`, text);
+    const shortcuts = choices.length > DIGIT_KEYS.length ? LETTER_KEYS : DIGIT_KEYS;
     for (const [index, choice] of choices.entries()) {
-      const key = `${index + 1}`;
-      const content = [createElement('kbd', { 'aria-hidden': 'true' }, key), createUserText(choice)];
-      this.#addControl(createElement('button', { class: 'choice', 'data-choice': choice }, ...content), [key]);
+      const keys = [...shortcuts.slice(index, index + 1)];
+      const content = [
+        ...keys.map((key) => createElement('kbd', { 'aria-hidden': 'true' }, key)),
+        createUserText(choice),
+      ];
+      this.#addControl(createElement('button', { class: 'choice', 'data-choice': choice }, ...content), keys);
     }
     if (choices.length === 0) this.#addControl(createElement('button', { class: 'buzzer' }, 'Buzz'), [' ', 'Enter']);
     this.#passButton.hidden = false;
@@ -52,8 +61,9 @@ export class QuestionView {
   fitToViewport() {
     for (const textSize of TEXT_SIZES) {
       document.body.dataset.textSize = textSize;
-      if (document.body.offsetHeight <= innerHeight + 1) return;
+      if (document.body.offsetHeight <= innerHeight + 1) break;
     }
+    updateScrollability();
   }
 
   /** @param {number} cutoffMs */
@@ -116,4 +126,12 @@ export class QuestionView {
     };
     drawFrame();
   }
+}
+
+/** A touch on the buzzer may start a scroll only if the page overflows or is zoomed in. */
+function updateScrollability() {
+  document.body.classList.toggle(
+    'scrollable',
+    document.body.offsetHeight > (visualViewport?.height ?? innerHeight) + 1,
+  );
 }

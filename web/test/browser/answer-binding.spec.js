@@ -92,15 +92,38 @@ for (const input of ['touch', 'mouse', 'Space', 'Enter', 'a']) {
     await player.expectNoAnswer();
 
     await press();
+    if (input === 'touch') await release();
     expect((await player.waitForFrame('answer')).choice).toBe('a');
   });
 }
 
-test('a touch that is held past the cutoff answers with the time of its start', async ({ page }) => {
+test('a touch that ends after the cutoff answers with the time of its start', async ({ page }) => {
+  const player = await openPlayer(page);
+  await player.showPrompt(490);
+  await page.waitForTimeout(200);
+  await player.sendTouch('touchStart', CHOICE_Y);
+  await page.waitForTimeout(330);
+  await player.sendTouch('touchEnd');
+  expect((await player.waitForFrame('answer')).reaction_us).toBeLessThan(490_000);
+});
+
+test('a resting touch answers only when it ends, and is timed from 500 ms before that', async ({ page }) => {
+  const player = await openPlayer(page);
+  await player.showPrompt();
+  await player.sendTouch('touchStart', CHOICE_Y);
+  await page.waitForTimeout(800);
+  await player.expectNoAnswer();
+  await player.sendTouch('touchEnd');
+  expect((await player.waitForFrame('answer')).reaction_us).toBeGreaterThan(1_000_000);
+});
+
+test('a resting touch does not prevent the pass at the cutoff', async ({ page }) => {
   const player = await openPlayer(page);
   await player.showPrompt(490);
   await player.sendTouch('touchStart', CHOICE_Y);
-  expect((await player.waitForFrame('answer')).reaction_us).toBeLessThan(490_000);
+  await player.waitForFrame('pass');
+  await player.sendTouch('touchEnd');
+  await player.expectNoAnswer();
 });
 
 test('an element that cannot start a scroll answers although the touch moves', async ({ page }) => {

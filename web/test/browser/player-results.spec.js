@@ -141,6 +141,68 @@ test('a player takes the seat back from another device', async ({ room, joinPlay
   await first.tapButton('Play here');
 
   await expect(second.connection).toHaveText('Playing elsewhere');
-  await first.tapBuzzer(0);
+  await first.tapBuzzer(500);
   await expect(first.outcome).toContainText('You won!');
+});
+
+for (const input of ['pointer', 'Space']) {
+  test(`a double press of "Play here" by ${input} does not answer`, async ({ browserName, room, joinPlayer }) => {
+    const first = await joinPlayer('ada');
+    await joinPlayer('ada');
+    await room.openQuestion();
+    const { page } = first;
+    await expect(first.connection).toHaveText('Playing elsewhere');
+    await page.focus('#rejoin');
+    const { x = 0, y = 0, width = 0 } = (await page.locator('#rejoin').boundingBox()) ?? {};
+    const point = /** @type {const} */ ([x + width / 2, y + 10]);
+    const pressPointer = () =>
+      browserName === 'chromium' ? page.touchscreen.tap(...point) : page.mouse.click(...point);
+    const press = input === 'Space' ? () => page.keyboard.press(input) : pressPointer;
+    first.sentMessages.length = 0;
+    await press();
+    await expect.poll(() => first.sentMessages, { intervals: [5] }).toContainEqual({ type: 'displayed', question: 1 });
+    await press();
+    await page.waitForTimeout(600);
+    await expect(first.buzzer).toBeEnabled();
+
+    await press();
+    await expect(first.outcome).toContainText('You won!');
+  });
+}
+
+test('with twelve choices, typing "12" does not answer, and the shown key does', async ({ room, joinPlayer }) => {
+  const ada = await joinPlayer('ada');
+  await room.openQuestion({
+    prompt: { text: 'Month?', choices: Array.from({ length: 12 }, (_, index) => `Month ${index + 1}`) },
+  });
+  await expect.poll(() => ada.sentMessages).toContainEqual({ type: 'displayed', question: 1 });
+  await ada.page.keyboard.type('12');
+  await ada.page.keyboard.type(await ada.page.locator('.choice kbd').last().innerText());
+
+  expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'Month 12' }]);
+});
+
+test('players are told of a judgement of an earlier question, and no control moves', async ({ room, joinPlayer }) => {
+  const [ada, bo] = [await joinPlayer('ada'), await joinPlayer('bo')];
+  const [adaCorrections, boCorrections] = [ada, bo].map(({ page }) => page.getByRole('log'));
+  await room.openQuestion();
+  await ada.tapBuzzer(0);
+  await bo.tapBuzzer(500);
+  await expect(ada.outcome).toContainText('You won!');
+  await room.openQuestion();
+  await expect(ada.buzzer).toBeEnabled();
+  const buzzerBounds = await ada.buzzer.boundingBox();
+
+  await room.callApi('PUT', 'questions/1/disqualifications/ada', { reason: 'test' });
+  await expect(adaCorrections).toHaveText('Question 1: the host disqualified you.');
+  await expect(boCorrections).toHaveText('Question 1: a player was disqualified. You win it!');
+  await expect(boCorrections).toBeInViewport({ ratio: 0.99 });
+  expect(await ada.buzzer.boundingBox()).toEqual(buzzerBounds);
+  await checkLayout(bo.page, 'player-correction-open');
+
+  for (const player of [ada, bo]) await player.tapBuzzer(0);
+  await room.waitForRuling();
+  await room.callApi('PUT', 'questions/1/void', { reason: 'test' });
+  await checkAcrossReload(bo, () => expect(boCorrections).toHaveText('Question 1 was voided. Nobody wins it.'));
+  await checkLayout(bo.page, 'player-correction-ruled');
 });

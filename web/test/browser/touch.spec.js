@@ -32,10 +32,11 @@ test.beforeEach(async ({ room }) => {
 
 test.afterEach(() => phone.close());
 
-/** Returns the center of the first choice, once the SDK has started its stopwatch. */
-async function waitForFirstChoice() {
-  await phone.waitForSelector('.choice');
-  return phone.$eval('.choice', async (element) => {
+/** Returns the center of the first match of `selector`, once the SDK has started its stopwatch. */
+async function waitForControl(selector = '.choice') {
+  await phone.waitForSelector(selector, { visible: true });
+  return phone.$eval(selector, async (element) => {
+    element.scrollIntoView({ block: 'nearest' });
     await new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve, 50)));
     const { x, y, width, height } = element.getBoundingClientRect();
     return { x: Math.round(x + width / 2), y: Math.round(y + height / 2) };
@@ -43,33 +44,70 @@ async function waitForFirstChoice() {
 }
 
 async function tapLastChoice() {
-  await sleep(600); // Outlasts the SDK's limit for a stationary touch, and a fling.
+  await sleep(600); // Outlasts a fling.
   expect(await phone.$$('.choice:disabled')).toHaveLength(0);
   await phone.tap('.choice:last-child');
 }
 
-test('a swipe that starts on a choice does not answer', async ({ room }) => {
-  await room.openQuestion(LONG_QUESTION);
-  const { x, y } = await waitForFirstChoice();
+/**
+ * @param {{x: number, y: number}} start
+ * @param {number} restMs
+ */
+async function swipeUp({ x, y }, restMs) {
   await phone.touchscreen.touchStart(x, y);
+  await sleep(restMs);
   for (const distancePx of [40, 80, 120]) await phone.touchscreen.touchMove(x, y - distancePx);
   await sleep(200);
   await phone.touchscreen.touchEnd();
-  await tapLastChoice();
+}
 
-  expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'Eight' }]);
+for (const restMs of [0, 700]) {
+  test(`a swipe that starts after ${restMs} ms on a choice does not answer`, async ({ room }) => {
+    await room.openQuestion(LONG_QUESTION);
+    await swipeUp(await waitForControl(), restMs);
+    await tapLastChoice();
+
+    expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'Eight' }]);
+  });
+}
+
+test('on a page that overflows, a swipe from the buzzer does not answer, and a tap does', async ({ room }) => {
+  await room.openQuestion({ prompt: LONG_QUESTION.prompt.text.repeat(2) });
+  await swipeUp(await waitForControl('.buzzer'), 0);
+  await sleep(600);
+  expect(await phone.$$('.buzzer:enabled')).toHaveLength(1);
+  await phone.tap('.buzzer');
+
+  expect((await room.waitForRuling()).winner).toBe('ada');
+});
+
+test('a thumb that rests where Pass appears does not pass, and a tap does', async ({ room }) => {
+  await phone.setViewport({ width: 390, height: 720, hasTouch: true });
+  await room.openQuestion();
+  const { x, y } = await waitForControl('#pass');
+  await phone.touchscreen.tap(x, y);
+  expect((await room.waitForRuling()).winner).toBeNull();
+
+  await phone.touchscreen.touchStart(x, y);
+  await room.openQuestion();
+  await waitForControl('#pass');
+  await phone.touchscreen.touchEnd();
+  await sleep(400);
+  await phone.tap('.buzzer');
+
+  expect((await room.waitForRuling()).winner).toBe('ada');
 });
 
 test('neither a touch that began before the question nor a right click answers', async ({ room }) => {
   await room.openQuestion(LONG_QUESTION);
-  const { x, y } = await waitForFirstChoice();
+  const { x, y } = await waitForControl();
   await phone.touchscreen.tap(x, y);
   expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'One' }]);
   await phone.waitForSelector('.choice', { hidden: true });
 
   await phone.touchscreen.touchStart(x, y);
   await room.openQuestion(LONG_QUESTION);
-  await waitForFirstChoice();
+  await waitForControl();
   await phone.touchscreen.touchEnd();
   await phone.evaluate(() => addEventListener('contextmenu', (event) => event.preventDefault()));
   await phone.mouse.click(x, y, { button: 'right' });

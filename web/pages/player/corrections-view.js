@@ -1,0 +1,46 @@
+import { createElement, createUserText, getElement } from '../shared/dom.js';
+/** @import { JudgedOutcome, Ruling } from '../../sdk/index.js' */
+
+const MAX_SHOWN_COUNT = 3;
+
+/** Tells the player of the judgements that changed a question which is no longer displayed. */
+export class CorrectionsView {
+  #list = getElement('corrections');
+  /** @type {Map<number, string | null>} The winner of each question, as the player last saw it. */
+  #winnersByQuestion = new Map();
+
+  /** @param {Ruling | JudgedOutcome} result */
+  recordResult({ question, winner }) {
+    this.#winnersByQuestion.set(question, winner);
+  }
+
+  /**
+   * Call it before `recordResult`.
+   * @param {JudgedOutcome} judgement
+   * @param {string} playerId
+   */
+  showJudgement(judgement, playerId) {
+    const { question, voided, winner, disqualified } = judgement;
+    const previousWinner = this.#winnersByQuestion.get(question);
+    if (!voided && winner === previousWinner && !disqualified.includes(playerId)) return;
+    const row = createElement('p', { 'data-question': `${question}` }, ...describeJudgement(judgement, playerId));
+    row.classList.toggle('own', [previousWinner, winner, ...disqualified].includes(playerId));
+    this.#list.querySelector(`[data-question="${question}"]`)?.remove();
+    this.#list.prepend(row);
+    // A change to the player's own result is never dropped.
+    for (const other of [...this.#list.querySelectorAll('p:not(.own)')].slice(MAX_SHOWN_COUNT)) other.remove();
+    this.#list.hidden = false;
+  }
+}
+
+/**
+ * @param {JudgedOutcome} judgement
+ * @param {string} playerId
+ */
+function describeJudgement({ question, voided, winner, disqualified }, playerId) {
+  if (voided) return [`Question ${question} was voided. Nobody wins it.`];
+  if (disqualified.includes(playerId)) return [`Question ${question}: the host disqualified you.`];
+  const prefix = `Question ${question}: a player was disqualified. `;
+  if (winner === null) return [`${prefix}Nobody wins it.`];
+  return winner === playerId ? [`${prefix}You win it!`] : [prefix, createUserText(winner), ' wins it.'];
+}

@@ -1,0 +1,41 @@
+/** Platforms report a double tap or click within about this time and distance. */
+const MAX_INTERVAL_MS = 500;
+const MAX_DISTANCE_PX = 40;
+
+export const CONTROL_SELECTOR = 'button, a[href], summary, [role="button"]';
+
+/** @typedef {PointerEvent | KeyboardEvent} PressEvent */
+
+/** @type {{event: PressEvent, control: Element} | undefined} The last press of a control that was no repetition. */
+let firstPress;
+
+// A press can create the elements that are then bound, so it is recorded before any binding exists.
+globalThis.document?.addEventListener('pointerdown', recordPress, true);
+globalThis.document?.addEventListener('keydown', recordPress, true);
+
+/**
+ * Returns whether `event` repeats the press of another control, which the first press has replaced on the screen.
+ * @param {PressEvent} event
+ */
+export function isRepeatedPress(event) {
+  if (!firstPress || event.composedPath().includes(firstPress.control)) return false;
+  const first = firstPress.event;
+  if (event.timeStamp - first.timeStamp > MAX_INTERVAL_MS || firstPress.control.getClientRects().length > 0)
+    return false;
+  if ('key' in first) return 'key' in event && event.key === first.key;
+  return 'clientX' in event && computeDistancePx(first, event) <= MAX_DISTANCE_PX;
+}
+
+/**
+ * @param {PointerEvent} first
+ * @param {PointerEvent} second
+ */
+export function computeDistancePx(first, second) {
+  return Math.hypot(second.clientX - first.clientX, second.clientY - first.clientY);
+}
+
+/** @param {PressEvent} event */
+function recordPress(event) {
+  const control = event.composedPath().find((target) => target instanceof Element && target.matches(CONTROL_SELECTOR));
+  if (control instanceof Element && !isRepeatedPress(event)) firstPress = { event, control };
+}
