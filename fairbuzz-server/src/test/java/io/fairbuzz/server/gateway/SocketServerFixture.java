@@ -38,7 +38,7 @@ abstract class SocketServerFixture {
     final boolean useEpoll;
     final boolean useTls;
     final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
-    final BlockingQueue<Boolean> normalClosures = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> clientCloseCodes = new LinkedBlockingQueue<>();
     final BlockingQueue<PlayerChannel> channels = new LinkedBlockingQueue<>();
     final List<RawWebSocket> clients = new ArrayList<>();
 
@@ -138,8 +138,8 @@ abstract class SocketServerFixture {
         }
 
         @Override
-        public void onClose(boolean normalClosure) {
-            normalClosures.add(normalClosure);
+        public void onClose(int clientCloseCode) {
+            clientCloseCodes.add(clientCloseCode);
         }
     }
 }
