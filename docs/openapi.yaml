@@ -582,6 +582,7 @@ components:
     CloseAfter:
       description: >-
         Buzzer mode. The cutoff falls to the answer_count-th fastest accepted, correct reaction plus trailing_ms.
+        An answer that follows its player's disqualification does not count.
       type: object
       required: [answer_count, trailing_ms]
       properties:
@@ -653,6 +654,7 @@ components:
         usual_round_trip_us: {type: integer, format: int64}
         predicted_delay_ms: {type: integer}
         unexplained_delay_ms: {type: integer}
+        prompt_delay_ms: {type: integer, description: "The longest possible time from the room's first prompt to the start of round_trip_us."}
         allowance_ms: {type: integer}
         pause_ms: {type: integer}
         reconnected: {type: boolean}
@@ -666,6 +668,7 @@ components:
         duration_us: {type: [integer, "null"], format: int64}
         deadline_us: {type: [integer, "null"], format: int64}
         silent_count: {type: integer}
+        collection_limit_us: {type: integer, format: int64, description: "In buzzer mode, the longest reaction that was awaited."}
         failover: {type: boolean}
     RoomSummary:
       type: object
@@ -809,7 +812,15 @@ components:
         winner_flags: {$ref: "#/components/schemas/Flags"}
         winner_verified: {type: boolean}
         winner_entry: {anyOf: [{$ref: "#/components/schemas/RankingEntry"}, {type: "null"}]}
+        late_winners: {type: array, items: {$ref: "#/components/schemas/LateAnswer"}, description: Absent if empty.}
         judgements: {type: array, items: {$ref: "#/components/schemas/Judgement"}}
+    LateAnswer:
+      description: An answer that arrived after the ruling, and would have won. reaction_us is the player's own claim.
+      type: object
+      required: [player_id, reaction_us]
+      properties:
+        player_id: {type: string}
+        reaction_us: {type: integer, format: int64}
     FeedEventPage:
       type: object
       required: [events, cursor]
@@ -821,7 +832,7 @@ components:
       required: [position, type, room_id]
       properties:
         position: {type: integer, format: int64}
-        type: {type: string, description: "ruling, judgement, room_closed, room_deleted or erased. Ignore any other."}
+        type: {type: string, description: "ruling, judgement, late_winner, room_closed, room_deleted or erased. Ignore any other."}
         room_id: {type: string}
         question: {type: integer}
         digest: {$ref: "#/components/schemas/Digest"}
@@ -831,6 +842,7 @@ components:
         winner_flags: {$ref: "#/components/schemas/Flags"}
         winner_verified: {type: boolean}
         previous_winner: {type: string}
+        late_answer: {$ref: "#/components/schemas/LateAnswer"}
         judgement: {$ref: "#/components/schemas/Judgement"}
     FeedPartitions:
       type: object

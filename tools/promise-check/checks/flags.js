@@ -1,20 +1,24 @@
 // F1 to F3: flags and `winner_verified`, judged by the true reactions and by bounds that the clients measured.
 import { getFrames, getStampedAnswers, getVerdicts } from './model.js';
+import { getContenders } from './rulings.js';
 
-/** @import {Json} from '../history.js' */
 /** @import {Check, Model, Participation} from './model.js' */
 
 /** A verified winner's true reaction is at most this much slower than the runner-up's. */
 const VERIFIED_TOLERANCE_MS = 50;
 /** A page script that understates by this much beyond its margin is refused or flagged. */
 const FLAGGED_UNDERSTATEMENT_MS = 100;
+/** A buzzer question may stop collecting this long after the leading reaction. */
+const MAX_COLLECTION_MS = 1000;
 
 /** Returns each winner with the reaction that it had to beat. @param {Model} model */
 function getWins(model) {
-  return model.ruledRounds.flatMap(({ ruling, participations }) => {
+  return model.ruledRounds.flatMap((round) => {
+    const { ruling, participations, body } = round;
     const winner = participations.get(ruling.winner);
-    const [, runnerUp] = ruling.ranking.filter((/** @type {Json} */ { correct }) => correct !== false);
-    const runnerUpMs = (runnerUp?.reaction_us ?? ruling.cutoff_us) / 1000;
+    const notices = [...participations.values()].flatMap((participation) => getFrames(participation, 'cutoff'));
+    const runnerUpUs = getContenders(round)[1]?.reaction_us ?? body.answer_window_ms * 1000;
+    const runnerUpMs = Math.min(runnerUpUs, ...notices.map(({ frame }) => frame.cutoff_us)) / 1000;
     return winner?.entry && getStampedAnswers(winner).length > 0 ? { winner, runnerUpMs } : [];
   });
 }
@@ -85,7 +89,8 @@ export const FLAG_CHECKS = [
       for (const { winner, runnerUpMs } of faultFreeWins) {
         const { plan, round } = winner;
         const describeViolation = () => describeWin(model, winner, runnerUpMs);
-        const excessMs = getMaxRoundTripMs(winner) - runnerUpMs;
+        const collectedMs = round.body.close_after ? winner.entry.reaction_us / 1000 + MAX_COLLECTION_MS : Infinity;
+        const excessMs = getMaxRoundTripMs(winner) - Math.min(runnerUpMs, collectedMs);
         if (excessMs <= VERIFIED_TOLERANCE_MS) expect(round.ruling.winner_verified, describeViolation);
         // Only a ping before the question explains a round trip.
         if (plan?.profile !== 'steady_slow' || getConnectionAgeMs(winner) < plan.downlinkMs + plan.uplinkMs) continue;

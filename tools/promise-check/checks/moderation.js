@@ -3,17 +3,16 @@ import { isDeepStrictEqual } from 'node:util';
 import { isRetryable } from '../host.js';
 import { PRIVATE_REASON } from '../moderation.js';
 import { getFrames } from './model.js';
+import { getContenders } from './rulings.js';
 
 /** @import {Json} from '../history.js' */
 /** @import {Check, Round} from './model.js' */
 
 /** @param {Round} round @param {Json[]} judgements @returns {string | null} */
-export function computeWinner({ ruling }, judgements) {
+export function computeWinner(round, judgements) {
   const isRemoved = (/** @type {Json} */ entry) =>
     judgements.some(({ kind, player_id }) => kind === 'void' || player_id === entry.player_id);
-  return (
-    ruling.ranking.find((/** @type {Json} */ entry) => entry.correct !== false && !isRemoved(entry))?.player_id ?? null
-  );
+  return getContenders(round).find((entry) => !isRemoved(entry))?.player_id ?? null;
 }
 
 /** @param {Json} judgement */

@@ -2,7 +2,7 @@
 import { createHash } from 'node:crypto';
 import { isDeepStrictEqual } from 'node:util';
 import { isRetryable } from '../host.js';
-import { getFrames } from './model.js';
+import { getFrames, getStampedAnswers } from './model.js';
 
 /** @import {Json} from '../history.js' */
 /** @import {Check, Round} from './model.js' */
@@ -44,6 +44,38 @@ export function computeDigest(ruling) {
 function getSortKey({ roomId, question }, entry) {
   const tieBreaker = createHash('sha256').update(`${roomId}:${question}:${entry.player_id}`).digest('hex');
   return `${entry.reaction_us}`.padStart(16, '0') + tieBreaker;
+}
+
+/** Returns the accepted answers with a qualifying choice, in order, also those past the cutoff. @param {Round} round @returns {Json[]} */
+export function getContenders(round) {
+  const unranked = [...round.participations.values()].flatMap((participation) => {
+    const receipt = getFrames(participation, 'receipt')[0]?.frame;
+    const own = getFrames(participation, 'ruling')[0]?.frame.you;
+    const reactionUs = own?.status === 'unranked' ? own.reaction_us : receipt?.reaction_us;
+    if (!(reactionUs > round.ruling.cutoff_us)) return [];
+    const choice = getStampedAnswers(participation).find(({ frame }) => frame.reaction_us === reactionUs)?.frame.choice;
+    return round.body.correct_choices?.includes(choice) === false
+      ? []
+      : { player_id: participation.playerId, reaction_us: reactionUs };
+  });
+  unranked.sort((first, second) => (getSortKey(round, first) < getSortKey(round, second) ? -1 : 1));
+  return [...getQualifyingEntries(round), ...unranked];
+}
+
+/** Returns the cutoff if the answers that `isIgnored` accepts lower none. @param {Round} round @param {(put: Json, answeredAt: number) => boolean} isIgnored Receives each request that disqualifies the answer's player. */
+function computeCutoffUs(round, isIgnored) {
+  const { close_after: buzzer, answer_window_ms } = round.body;
+  const entries = getQualifyingEntries(round).filter(({ player_id }) => {
+    const participation = round.participations.get(player_id);
+    const answeredAt = (participation && getStampedAnswers(participation)[0]?.at) ?? -Infinity;
+    const route = `/disqualifications/${encodeURIComponent(player_id)}`;
+    return !round.judgementPuts.some((put) => put.path.endsWith(route) && isIgnored(put, answeredAt));
+  });
+  const closingEntry = buzzer && entries[buzzer.answer_count - 1];
+  return Math.min(
+    answer_window_ms * 1000,
+    closingEntry ? closingEntry.reaction_us + buzzer.trailing_ms * 1000 : Infinity,
+  );
 }
 
 /** @param {Json} ruling @param {Json[]} top */
@@ -163,20 +195,21 @@ export const RULING_CHECKS = [
     run(model, expect) {
       for (const round of model.ruledRounds) {
         if (round.ruling.close_reason === 'voided') continue;
-        const { close_after: buzzer, answer_window_ms } = round.body;
         const { cutoff_us, ranking } = round.ruling;
-        const closingEntry = buzzer && getQualifyingEntries(round)[buzzer.answer_count - 1];
-        const expected = Math.min(
-          answer_window_ms * 1000,
-          closingEntry ? closingEntry.reaction_us + buzzer.trailing_ms * 1000 : Infinity,
+        // An answer that raced its player's disqualification may or may not lower the cutoff.
+        const expected = computeCutoffUs(
+          round,
+          ({ status, at }, answeredAt) => [200, 201].includes(status) && at < answeredAt,
         );
+        const maxCutoffUs = computeCutoffUs(round, ({ startAt }) => startAt < round.rulingSeenAt);
         const notices = [...round.participations.values()].flatMap((participation) =>
           getFrames(participation, 'cutoff'),
         );
         expect(
-          cutoff_us === expected &&
-            !(ranking.at(-1)?.reaction_us > expected) &&
-            notices.every(({ frame }) => frame.cutoff_us >= expected),
+          cutoff_us >= expected &&
+            cutoff_us <= maxCutoffUs &&
+            !(ranking.at(-1)?.reaction_us > cutoff_us) &&
+            notices.every(({ frame }) => frame.cutoff_us >= cutoff_us),
           () => `${round.name}: cutoff_us ${cutoff_us}, expected ${expected}`,
         );
       }

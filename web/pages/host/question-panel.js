@@ -128,10 +128,22 @@ function createVerdict(outcome) {
   const judgements = outcome.judgements.map((judgement) =>
     createElement('p', { 'data-severity': 'warning' }, describeJudgement(judgement)),
   );
+  const lateWinners = (outcome.late_winners ?? []).map(({ player_id, reaction_us }) =>
+    createElement(
+      'p',
+      { 'data-severity': 'warning' },
+      createUserText(player_id),
+      ` reported ${formatDuration(reaction_us)} after the question had closed, which would have won.`,
+    ),
+  );
   if (!entry) {
     const cause =
       rankedCount === 0 ? 'no answer was accepted' : `no correct answer${judgements.length > 0 ? ' remains' : ''}`;
-    return [createElement('h3', {}, voided ? 'Voided: nobody wins' : `No winner: ${cause}`), ...judgements];
+    return [
+      createElement('h3', {}, voided ? 'Voided: nobody wins' : `No winner: ${cause}`),
+      ...judgements,
+      ...lateWinners,
+    ];
   }
   const title = createElement(
     'h3',
@@ -144,5 +156,6 @@ function createVerdict(outcome) {
     title,
     createElement('p', { class: 'muted' }, createBadge(label, severity), ` ${explanation}`),
     ...judgements,
+    ...lateWinners,
   ];
 }
