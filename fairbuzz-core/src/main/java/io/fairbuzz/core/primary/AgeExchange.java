@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Gets the ages of open questions from the other replicas when this one cannot bound them, as after a restart. A delayed
- * packet only widens the bounds.
+ * packet only widens the bounds. A reply includes a clock reading, which a new primary needs for its first openings.
  */
 final class AgeExchange {
     private static final long QUERY_INTERVAL_MICROS = 500_000;
@@ -26,6 +26,8 @@ final class AgeExchange {
     /** The queries that a takeover still waits for. A count, unlike a deadline, is not used up by a pause. */
     private long takeoverQueryCount;
 
+    private boolean needsReadings = true;
+
     AgeExchange(ReplicaEnvironment environment, ShardState state, QuestionAges ages) {
         this.environment = environment;
         this.state = state;
@@ -34,7 +36,8 @@ final class AgeExchange {
 
     /** Call on election. The gateways replay their answers to a new primary at once, so it needs the ages first. */
     void startTakeover() {
-        takeoverQueryCount = needsQuery() ? MAX_TAKEOVER_DELAY_MICROS / TAKEOVER_QUERY_INTERVAL_MICROS : 0;
+        needsReadings = true;
+        takeoverQueryCount = lacksAges() && canQuery() ? MAX_TAKEOVER_DELAY_MICROS / TAKEOVER_QUERY_INTERVAL_MICROS : 0;
         nextQueryAt = Long.MIN_VALUE;
     }
 
@@ -48,7 +51,8 @@ final class AgeExchange {
         if (now >= nextQueryAt) {
             takeoverQueryCount = Math.max(0, takeoverQueryCount - 1);
             nextQueryAt = now + (isDelayingTakeover() ? TAKEOVER_QUERY_INTERVAL_MICROS : QUERY_INTERVAL_MICROS);
-            if (needsQuery()) {
+            if ((needsReadings || lacksAges()) && canQuery()) {
+                needsReadings = false;
                 GatewayPacket query = new GatewayPacket.AgeQuery(environment.getClockId(), now);
                 environment.listOtherReplicas().forEach(nodeId -> environment.sendToReplica(nodeId, query));
             }
@@ -58,6 +62,8 @@ final class AgeExchange {
 
     void answerQuery(String nodeId, GatewayPacket.AgeQuery query) {
         environment.sendToReplica(nodeId, new GatewayPacket.AgeReport(query.clockId(), query.reading(), listBounds()));
+        environment.sendToReplica(
+                nodeId, new GatewayPacket.ClockReading(environment.getClockId(), environment.readClock()));
     }
 
     void receiveReport(GatewayPacket.AgeReport report) {
@@ -70,14 +76,17 @@ final class AgeExchange {
                 ages.addBounds(bounds, report.reading(), now);
             }
         }
-        if (!needsQuery()) {
+        if (!lacksAges()) {
             takeoverQueryCount = 0;
         }
     }
 
-    private boolean needsQuery() {
-        return ages.countBoundedAges() < state.getOpenQuestionCount()
-                && environment.getProtocolVersion() >= GatewayPacket.AgeQuery.PROTOCOL_VERSION
+    private boolean lacksAges() {
+        return ages.countBoundedAges() < state.getOpenQuestionCount();
+    }
+
+    private boolean canQuery() {
+        return environment.getProtocolVersion() >= GatewayPacket.AgeQuery.PROTOCOL_VERSION
                 && !environment.listOtherReplicas().isEmpty();
     }
 
