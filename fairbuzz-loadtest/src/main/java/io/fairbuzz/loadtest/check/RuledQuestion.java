@@ -27,6 +27,8 @@ record RuledQuestion(
                 .filter(readAt -> readAt != 0)
                 .min()
                 .orElse(record.openedAt + rules.windowMicros() + room.maxLinkDelayUs);
+        // The reply to the opening can follow the ruling.
+        promptedAt = Math.min(promptedAt, closedAt - 1);
         return new RuledQuestion(room, record, ruling, rules, Math.max(record.sentAt, promptedAt), closedAt);
     }
 
