@@ -14,12 +14,7 @@ public final class BinaryReader {
     private int offset;
 
     public BinaryReader(byte[] bytes) {
-        this(bytes, 0);
-    }
-
-    BinaryReader(byte[] bytes, int offset) {
         this.bytes = bytes;
-        this.offset = offset;
     }
 
     public boolean hasRemaining() {

@@ -1,6 +1,7 @@
 package io.fairbuzz.core.codec;
 
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -15,8 +16,16 @@ public final class BinaryWriter {
         void write(BinaryWriter writer);
     }
 
-    private byte[] bytes = new byte[64];
+    private byte[] bytes;
     private int size;
+
+    public BinaryWriter() {
+        this(64);
+    }
+
+    public BinaryWriter(int initialCapacity) {
+        bytes = new byte[initialCapacity];
+    }
 
     public BinaryWriter writeByte(int value) {
         ensureCapacity(1);
@@ -98,9 +107,12 @@ public final class BinaryWriter {
         return this;
     }
 
-    /** Reads the value that was written when the size was {@code offset}, without copying. */
-    public BinaryReader createReader(int offset) {
-        return new BinaryReader(bytes, offset);
+    public BinaryWriter copyPrefix(int byteCount) {
+        return new BinaryWriter(byteCount).appendBytes(Arrays.copyOf(bytes, byteCount));
+    }
+
+    public void updateDigest(MessageDigest digest, int startOffset, int endOffset) {
+        digest.update(bytes, startOffset, endOffset - startOffset);
     }
 
     public int getSize() {
@@ -112,8 +124,13 @@ public final class BinaryWriter {
     }
 
     private void ensureCapacity(int extraBytes) {
+        // The rare branch has its own method, so that the compiler inlines this one.
         if (size + extraBytes > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + extraBytes, 2 * bytes.length));
+            growBuffer(extraBytes);
         }
+    }
+
+    private void growBuffer(int extraBytes) {
+        bytes = Arrays.copyOf(bytes, Math.max(size + extraBytes, 2 * bytes.length));
     }
 }

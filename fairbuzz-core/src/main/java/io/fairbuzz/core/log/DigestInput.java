@@ -15,9 +15,15 @@ final class DigestInput {
         encodeFlags(false, false), encodeFlags(true, false), encodeFlags(false, true), encodeFlags(true, true)
     };
 
-    private final BinaryWriter writer = new BinaryWriter();
+    private final BinaryWriter writer;
 
-    private DigestInput() {}
+    private DigestInput() {
+        this(new BinaryWriter());
+    }
+
+    private DigestInput(BinaryWriter writer) {
+        this.writer = writer;
+    }
 
     static byte[] encodeHeader(
             int format, String roomId, int question, long cutoffMicros, @Nullable String winner, int rankedCount) {
@@ -32,15 +38,14 @@ final class DigestInput {
                 .toByteArray();
     }
 
-    /** Returns the part of an entry that precedes its flags. */
-    static byte[] encodeEntry(String playerId, Answer answer, @Nullable Boolean correct) {
-        return new DigestInput()
+    /** Appends the part of an entry that precedes its flags. */
+    static void writeEntry(BinaryWriter writer, String playerId, Answer answer, @Nullable Boolean correct) {
+        new DigestInput(writer)
                 .writeString(playerId)
                 .writeLong(answer.reactionMicros())
                 .writeString(answer.choice())
                 .writer
-                .writeOptionalBoolean(correct)
-                .toByteArray();
+                .writeOptionalBoolean(correct);
     }
 
     /** The result is shared and must not be modified. */

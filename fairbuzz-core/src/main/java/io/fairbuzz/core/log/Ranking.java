@@ -57,7 +57,7 @@ public final class Ranking implements QuestionResults {
         return shared;
     }
 
-    /** Each access decodes its element. */
+    /** Each access creates its element. */
     @Override
     public List<PlayerResult> getResults() {
         return new AbstractList<>() {
@@ -101,7 +101,7 @@ public final class Ranking implements QuestionResults {
 
     private PlayerResult getResult(int position) {
         return position < order.length
-                ? createResult(answers.readParticipant(order[position]), order[position])
+                ? createResult(answers.getParticipant(order[position]), order[position])
                 : createResult(unanswered.get(position - order.length), -1);
     }
 

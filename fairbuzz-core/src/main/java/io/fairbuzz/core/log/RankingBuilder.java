@@ -123,7 +123,7 @@ public final class RankingBuilder {
                             ? DelayFlags.isFlagged(
                                     answers.getUnexplainedMicros(index),
                                     nextReactionMicros - answers.getReactionMicros(index))
-                            : requireNonNull(answers.readParticipant(index).judged())
+                            : requireNonNull(answers.getParticipant(index).judged())
                                     .evidence()
                                     .unexplainedDelay());
             if (!answers.isIncorrect(index)) {
@@ -133,7 +133,7 @@ public final class RankingBuilder {
             }
         }
         if (winnerIndex >= 0) {
-            Participant winner = answers.readParticipant(winnerIndex);
+            Participant winner = answers.getParticipant(winnerIndex);
             winnerId = winner.playerId();
             winnerVerified = DelayFlags.isVerified(requireNonNull(winner.judged()), runnerUpReactionMicros);
         }
@@ -165,7 +165,7 @@ public final class RankingBuilder {
         if (!tiesWithNext && tiedIndexes.isEmpty()) {
             return;
         }
-        String playerId = answers.readParticipant(order[position]).playerId();
+        String playerId = answers.getParticipant(order[position]).playerId();
         tiedIndexes.put(computeTieHash(roomId, question.getNumber(), playerId), order[position]);
         if (!tiesWithNext) {
             int target = position + 1 - tiedIndexes.size();
