@@ -369,13 +369,26 @@ paths:
           description: The next events, without gaps.
           content: {application/json: {schema: {$ref: "#/components/schemas/FeedEventPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/shards/{shard}/checkpoints:
+    parameters:
+      - {name: shard, in: path, required: true, schema: {type: integer}}
+    post:
+      operationId: createBackupCheckpoint
+      summary: Capture a shard's committed state, for `fairbuzz backup`
+      description: A read-only key suffices. The checkpoint ends with its last page, or after 30 to 60 s without a read.
+      responses:
+        "201":
+          description: The checkpoint.
+          content: {application/json: {schema: {type: object, properties: {checkpoint_id: {type: integer, format: int64}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/shards/{shard}/backup:
     parameters:
       - {name: shard, in: path, required: true, schema: {type: integer}}
     get:
       operationId: exportBackupPage
-      summary: Export a page of a shard's rooms and rulings, for `fairbuzz backup`
+      summary: Export a page of a checkpoint, for `fairbuzz backup`
       parameters:
+        - {name: checkpoint_id, in: query, description: Required once every node has release 0.3.0., schema: {type: integer, format: int64}}
         - {name: after, in: query, description: "The previous page's last key, in hex.", schema: {type: string}}
       responses:
         "200":
@@ -384,14 +397,19 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: importBackupPage
-      summary: Import an exported page into a read-only shard, for `fairbuzz restore`
+      summary: Import an exported page into a restored shard, for `fairbuzz restore`
+      description: A shard takes the pages of one backup in order, and none after the last. A repeated page has no effect.
+      parameters:
+        - {name: backup_id, in: query, required: true, schema: {type: string, pattern: "^[0-9a-f]{1,64}$"}}
+        - {name: index, in: query, description: The number of pages imported before., schema: {type: integer, minimum: 0, default: 0}}
+        - {name: last, in: query, description: 1 finishes the shard's restore., schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
       requestBody:
         required: true
         content: {application/octet-stream: {schema: {type: string}}}
       responses:
         "200":
           description: The page is durable.
-          content: {application/json: {schema: {type: object, properties: {value_count: {type: integer}}}}}
+          content: {application/json: {schema: {type: object, properties: {page_count: {type: integer}, finished: {type: boolean}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     get:
@@ -814,6 +832,7 @@ components:
         winner_entry: {anyOf: [{$ref: "#/components/schemas/RankingEntry"}, {type: "null"}]}
         late_winners: {type: array, items: {$ref: "#/components/schemas/LateAnswer"}, description: Absent if empty.}
         judgements: {type: array, items: {$ref: "#/components/schemas/Judgement"}}
+        judgements_may_be_missing: {$ref: "#/components/schemas/JudgementsMayBeMissing"}
     LateAnswer:
       description: An answer that arrived after the ruling, and would have won. reaction_us is the player's own claim.
       type: object
@@ -821,6 +840,9 @@ components:
       properties:
         player_id: {type: string}
         reaction_us: {type: integer, format: int64}
+    JudgementsMayBeMissing:
+      description: True if the room was open in a restored backup, which lacks any later judgement. Otherwise absent.
+      type: boolean
     FeedEventPage:
       type: object
       required: [events, cursor]
@@ -842,6 +864,7 @@ components:
         winner_flags: {$ref: "#/components/schemas/Flags"}
         winner_verified: {type: boolean}
         previous_winner: {type: string}
+        judgements_may_be_missing: {$ref: "#/components/schemas/JudgementsMayBeMissing"}
         late_answer: {$ref: "#/components/schemas/LateAnswer"}
         judgement: {$ref: "#/components/schemas/Judgement"}
     FeedPartitions:
@@ -944,15 +967,15 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
+        resume_cursor: {type: string, description: "With not_in_backup for a feed cursor: the cursor that the events since the restore follow."}
         code:
           description: >-
             Match on this, not on detail. The status is 400 for invalid_*, 401 for unauthorized, 403 for read_only_key,
             404 for *_not_found, 405 for method_not_allowed, 410 for room_deleted and not_in_backup, 413 for too_large,
-            429 for overloaded, 500 for internal_error, 503 for unavailable, and otherwise 409.
+            429 for overloaded, 500 for internal_error, 503 for unavailable and restore_incomplete, and otherwise 409.
           type: string
           enum: [invalid_request, invalid_json, invalid_field, unauthorized, read_only_key, route_not_found,
             room_not_found, question_not_found, feed_not_found, node_not_found, method_not_allowed, body_differs,
             previous_question_open, question_out_of_order, room_read_only, drain_refused, not_in_backup, too_large,
             overloaded, internal_error, unavailable, player_not_found, room_closed, question_open, too_many_judgements,
-            stale_fencing_token,
-            room_deleted]
+            stale_fencing_token, room_deleted, checkpoint_lost, import_refused, restore_incomplete]

@@ -1,5 +1,6 @@
 package io.fairbuzz.server;
 
+import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.server.config.ConfigException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,23 +10,21 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Reserves a data directory for one process at a time, and for one node ID permanently. The file {@code node-id} also
- * states the stored format. Release 0.1.0 quotes its whole text as the owner's ID, and so refuses with the reason.
+ * states the stored format. An earlier release quotes its whole text as the owner's ID, and so refuses with the reason.
  */
 final class DataDirectoryLock implements Closeable {
-    private static final String FORMAT_SUFFIX = " in stored format 2, which needs Fairbuzz 0.2.0 or later";
-
     private final FileChannel channel;
-    private final String currentText;
-    private final boolean currentFormat;
+    private final String nodeId;
+    private int format;
 
-    private DataDirectoryLock(FileChannel channel, String currentText, boolean currentFormat) {
+    private DataDirectoryLock(FileChannel channel, String nodeId, int format) {
         this.channel = channel;
-        this.currentText = currentText;
-        this.currentFormat = currentFormat;
+        this.nodeId = nodeId;
+        this.format = format;
     }
 
     /** Under another ID, a node would delete the directory's replicas as obsolete, so that is refused. */
@@ -38,26 +37,40 @@ final class DataDirectoryLock implements Closeable {
                 throw new ConfigException("node.data_dir", directory, "another running node uses it");
             }
             String text = new String(Channels.newInputStream(channel).readAllBytes(), StandardCharsets.UTF_8).strip();
-            String currentText = nodeId + FORMAT_SUFFIX;
-            if (!List.of("", nodeId, currentText).contains(text)) {
-                throw new ConfigException(
-                        "node.id", nodeId, file + " states that its directory belongs to node " + text);
-            }
-            return new DataDirectoryLock(channel, currentText, text.equals(currentText));
+            int format = IntStream.rangeClosed(1, Archive.FORMAT_VERSION)
+                    .filter(candidate -> text.isEmpty() || text.equals(describeOwner(nodeId, candidate)))
+                    .findFirst()
+                    .orElseThrow(() -> new ConfigException(
+                            "node.id", nodeId, file + " states that its directory belongs to node " + text));
+            return new DataDirectoryLock(channel, nodeId, format);
         } catch (IOException | RuntimeException exception) {
             channel.close();
             throw exception;
         }
     }
 
-    /** Returns false if the directory was new, or of stored format 1, when it was locked. */
-    boolean hasCurrentFormat() {
-        return currentFormat;
+    /** Returns 1 for a new directory. */
+    synchronized int getFormat() {
+        return format;
     }
 
-    void recordCurrentFormat() throws IOException {
-        channel.write(StandardCharsets.UTF_8.encode(currentText + "\n"), 0);
-        channel.force(true);
+    /** Durably records a later format, if this release has it. Protocol version N writes format N. Halts on a disk error. */
+    synchronized void raiseFormat(int newFormat) {
+        if (newFormat > format && newFormat <= Archive.FORMAT_VERSION) {
+            try {
+                channel.write(StandardCharsets.UTF_8.encode(describeOwner(nodeId, newFormat) + "\n"), 0);
+                channel.force(true);
+                format = newFormat;
+            } catch (IOException exception) {
+                FatalError.halt("cannot record stored format " + newFormat + " in the file node-id", exception);
+            }
+        }
+    }
+
+    private static String describeOwner(String nodeId, int format) {
+        return format == 1
+                ? nodeId
+                : nodeId + " in stored format " + format + ", which needs Fairbuzz 0." + format + ".0 or later";
     }
 
     @Override

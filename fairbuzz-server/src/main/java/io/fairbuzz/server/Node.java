@@ -25,6 +25,7 @@ import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
 import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.shard.RoomEraser;
+import io.fairbuzz.server.shard.RosterMigrator;
 import io.fairbuzz.server.shard.RoutingShardClient;
 import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.shard.StreamRouter;
@@ -138,10 +139,12 @@ public final class Node implements AutoCloseable {
                 addComponent(new NettyNodeTransport(loadCredentials(), addresses, config.peerSourceAddress(), meters));
         ClusterIdentity identity =
                 new ClusterIdentity(config.dataDirectory(), config.nodeId(), transport::setClusterId);
-        if (!directoryLock.hasCurrentFormat()) {
+        if (directoryLock.getFormat() < 2) {
             identity.migrateFromFormat1();
-            directoryLock.recordCurrentFormat();
+            directoryLock.raiseFormat(2);
         }
+        // Until the cluster writes a protocol version, the earlier release can still take the directory back.
+        cluster.addChangeListener(() -> directoryLock.raiseFormat(cluster.getProtocolVersion()));
         identity.verifyDirectory();
         ControlClient control = new ControlClient(clusterConfig, transport, cluster);
         ReplicationService replication =
@@ -158,6 +161,7 @@ public final class Node implements AutoCloseable {
                 meters));
         boolean restarted = !shards.listStoredShards().isEmpty();
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, cluster, shards));
+        addComponent(new RosterMigrator(shards, cluster, shardClient, config.nodeId()));
         addComponent(new RoomEraser(shards, cluster, shardClient, erasureInterval, meters));
 
         HostApi hostApi = addComponent(new HostApi(

@@ -29,8 +29,7 @@ public final class BackupCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--output " + outputFile + " already exists");
         }
         try (AdminClient client = new AdminClient(access.resolveOptions())) {
-            int shardCount =
-                    BackupFile.saveCluster(client, outputFile).pageCounts().size();
+            int shardCount = new BackupExporter(client).saveCluster(outputFile);
             System.out.printf("Saved %d shards to %s (%,d bytes).%n", shardCount, outputFile, Files.size(outputFile));
         }
         return 0;

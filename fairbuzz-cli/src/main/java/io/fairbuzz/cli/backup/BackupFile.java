@@ -1,46 +1,61 @@
 package io.fairbuzz.cli.backup;
 
-import io.fairbuzz.cli.cluster.AdminClient;
 import io.fairbuzz.core.archive.BackupPage;
-import io.fairbuzz.core.archive.StoredValue;
+import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.protocol.cluster.ClusterJson;
-import io.fairbuzz.protocol.cluster.ClusterStatus;
-import io.fairbuzz.protocol.files.DurableFiles;
-import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
 import java.util.Collections;
-import java.util.List;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
-import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** A backup: a ZIP file with {@code backup.json} and the {@link BackupPage}s {@code shard-<shard>/<page>}. */
-public final class BackupFile {
-    private static final int FORMAT_VERSION = 1;
-    private static final String INDEX_ENTRY = "backup.json";
+public final class BackupFile implements Closeable {
+    /** Version 1 was read without checkpoints. */
+    static final int FORMAT_VERSION = 2;
 
+    static final String INDEX_ENTRY = "backup.json";
     /** The original cluster may have created shards after the backup; their IDs stay unused. */
     private static final int RESERVED_SHARD_COUNT = 10_000;
 
-    /** Page counts by shard ID. */
-    record Index(int formatVersion, Map<Integer, Integer> pageCounts) {}
+    /** {@code pageCounts} is by shard ID. {@code signingKeyId} names the key that signed the cluster's certificates; null in version 1. */
+    record Index(
+            int formatVersion,
+            Map<Integer, Integer> pageCounts,
+            @Nullable String signingKeyId) {}
 
-    private BackupFile() {}
+    private final Path path;
+    private final ZipFile zip;
+    private final Index index;
+
+    BackupFile(Path path) throws IOException {
+        this.path = path;
+        this.zip = openZip(path);
+        try {
+            this.index = readIndex(zip);
+        } catch (IOException | RuntimeException exception) {
+            zip.close();
+            throw exception;
+        }
+    }
 
     /** Returns the settings of a new cluster that can take the backup. */
     public static Map<String, String> readClusterSettings(Path file) throws IOException {
-        try (ZipFile zip = openZip(file)) {
-            Set<Integer> shards = new TreeSet<>(readIndex(zip).pageCounts().keySet());
+        try (BackupFile backup = new BackupFile(file)) {
+            Set<Integer> shards = backup.getPageCounts().keySet();
             return Map.of(
                     "cluster.read_only_shards",
                     shards.stream().map(String::valueOf).collect(Collectors.joining(",")),
@@ -49,64 +64,39 @@ public final class BackupFile {
         }
     }
 
-    /** Saves every ruling that was committed before this call. {@code file} appears only once it is complete and durable. */
-    static Index saveCluster(AdminClient client, Path file) throws IOException, InterruptedException {
-        Index index = new Index(FORMAT_VERSION, new TreeMap<>());
-        List<Integer> shards = listShards(client);
-        DurableFiles.createFile(file, partialFile -> {
-            try (ZipOutputStream zip =
-                    new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
-                zip.setLevel(1);
-                for (int shard : shards) {
-                    index.pageCounts().put(shard, saveShard(client, shard, zip));
-                }
-                zip.putNextEntry(new ZipEntry(INDEX_ENTRY));
-                zip.write(ClusterJson.encodeValue(index));
-            }
-        });
-        return index;
+    Path getPath() {
+        return path;
     }
 
-    /** Idempotent. Pages go in reverse order, so that whatever a value refers to is stored before it. */
-    static Index restoreCluster(AdminClient client, Path file) throws IOException, InterruptedException {
-        try (ZipFile zip = openZip(file)) {
-            Index index = readIndex(zip);
-            List<Integer> readOnlyShards = client.waitForCurrentStatus().shards().stream()
-                    .filter(shard -> shard.readOnly())
-                    .map(shard -> shard.shard())
-                    .toList();
-            if (!readOnlyShards.containsAll(index.pageCounts().keySet())) {
-                throw new IllegalArgumentException("the cluster was not created with --for-backup " + file);
-            }
-            for (Map.Entry<Integer, Integer> shard : index.pageCounts().entrySet()) {
-                for (int page = shard.getValue() - 1; page >= 0; page--) {
-                    client.importPage(shard.getKey(), readEntry(zip, getEntryName(shard.getKey(), page)));
-                }
-            }
-            return index;
+    /** Returns them in ascending order of shard ID. */
+    Map<Integer, Integer> getPageCounts() {
+        return new TreeMap<>(index.pageCounts());
+    }
+
+    boolean isFromCheckpoints() {
+        return index.formatVersion() > 1;
+    }
+
+    @Nullable
+    String findSigningKeyId() {
+        return index.signingKeyId();
+    }
+
+    byte[] readPage(int shard, int page) throws IOException {
+        return readEntry(zip, getEntryName(shard, page));
+    }
+
+    /** Returns the SHA-256 of the file. */
+    String computeId() throws IOException {
+        try (DigestInputStream input = new DigestInputStream(Files.newInputStream(path), Sha256.createDigest())) {
+            input.transferTo(OutputStream.nullOutputStream());
+            return HexFormat.of().formatHex(input.getMessageDigest().digest());
         }
     }
 
-    private static List<Integer> listShards(AdminClient client) throws IOException, InterruptedException {
-        ClusterStatus status = client.waitForCurrentStatus();
-        if (status.shards().isEmpty()) {
-            throw new IOException("the cluster has no shards yet");
-        }
-        return status.shards().stream().map(shard -> shard.shard()).toList();
-    }
-
-    private static int saveShard(AdminClient client, int shard, ZipOutputStream zip) throws IOException {
-        byte[] afterKey = new byte[0];
-        for (int page = 0; ; page++) {
-            byte[] bytes = client.exportPage(shard, afterKey);
-            List<StoredValue> values = BackupPage.decode(bytes).values();
-            if (values.isEmpty()) {
-                return page;
-            }
-            zip.putNextEntry(new ZipEntry(getEntryName(shard, page)));
-            zip.write(bytes);
-            afterKey = values.getLast().key();
-        }
+    @Override
+    public void close() throws IOException {
+        zip.close();
     }
 
     private static ZipFile openZip(Path file) throws IOException {
@@ -119,9 +109,9 @@ public final class BackupFile {
 
     private static Index readIndex(ZipFile zip) throws IOException {
         Index index = ClusterJson.decodeValue(readEntry(zip, INDEX_ENTRY), Index.class);
-        if (index.formatVersion() != FORMAT_VERSION) {
+        if (index.formatVersion() < 1 || index.formatVersion() > FORMAT_VERSION) {
             throw new IOException(zip.getName() + " has format_version=" + index.formatVersion()
-                    + ", but this release reads " + FORMAT_VERSION);
+                    + ", but this release reads 1 to " + FORMAT_VERSION);
         }
         return index;
     }
@@ -143,7 +133,7 @@ public final class BackupFile {
         }
     }
 
-    private static String getEntryName(int shard, int page) {
+    static String getEntryName(int shard, int page) {
         return "shard-" + shard + "/" + page;
     }
 }

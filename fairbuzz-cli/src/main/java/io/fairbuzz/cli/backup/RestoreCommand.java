@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 /** Imports a {@link BackupFile}. */
 @Command(
         name = "restore",
-        description = "Copies a backup into a running cluster that was created with --for-backup. Safe to repeat.")
+        description =
+                "Copies a backup into a running cluster that was created with --for-backup. Repeat it after an interruption.")
 public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private ClusterAccess access;
@@ -26,10 +27,18 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (AdminClient client = new AdminClient(access.resolveOptions())) {
-            int shardCount =
-                    BackupFile.restoreCluster(client, backupFile).pageCounts().size();
-            System.out.printf("Restored %d shards from %s. Their rooms are read-only.%n", shardCount, backupFile);
+        try (BackupFile backup = new BackupFile(backupFile);
+                AdminClient client = new AdminClient(access.resolveOptions())) {
+            new BackupImporter(client, backup).restoreCluster();
+            System.out.printf(
+                    "Restored %d shards from %s. Repeat any later judgements and deletions, and then close the open rooms.%n",
+                    backup.getPageCounts().size(), backupFile);
+            String keyId = backup.findSigningKeyId();
+            if (keyId != null && !client.listSigningKeyIds().contains(keyId)) {
+                System.err.println(
+                        "fairbuzz: warning: this cluster does not publish kid=" + keyId
+                                + ", which signed the original's certificates. Copy signing_keys from the original client-keys.json to every node.");
+            }
         }
         return 0;
     }

@@ -5,13 +5,19 @@ import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.client.host.HostResponse;
 import io.fairbuzz.loadtest.faults.Polling;
+import io.fairbuzz.protocol.cluster.BackupCheckpoint;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.protocol.cluster.ImportProgress;
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.signing.PublicSigningKey;
+import io.fairbuzz.protocol.signing.SigningKeySet;
 import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.transport.TlsFailures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -51,13 +57,31 @@ public final class AdminClient implements AutoCloseable {
         awaitBody(client.sendFenced("/v1/cluster", draining ? "PUT" : "DELETE", path, null));
     }
 
-    public byte[] exportPage(int shard, byte[] afterKey) throws IOException {
-        return sendRequest(
-                "GET", getBackupPath(shard) + "?after=" + HexFormat.of().formatHex(afterKey));
+    /** Returns the IDs of the cluster's public keys. The first one signs. */
+    public List<String> listSigningKeyIds() throws IOException {
+        return HostJson.decode(sendRequest("GET", SigningKeySet.PATH), SigningKeySet.class).keys().stream()
+                .map(PublicSigningKey::kid)
+                .toList();
     }
 
-    public void importPage(int shard, byte[] page) throws IOException {
-        sendRequest("POST", getBackupPath(shard), page);
+    public long createCheckpoint(int shard) throws IOException {
+        return HostJson.decode(sendRequest("POST", getShardPath(shard) + "/checkpoints"), BackupCheckpoint.class)
+                .checkpointId();
+    }
+
+    /** {@code checkpointId} is null for a cluster at protocol version 2, which has no checkpoints. */
+    public byte[] exportPage(int shard, @Nullable Long checkpointId, byte[] afterKey) throws IOException {
+        return sendRequest(
+                "GET",
+                getShardPath(shard) + "/backup?after=" + HexFormat.of().formatHex(afterKey)
+                        + (checkpointId == null ? "" : "&checkpoint_id=" + checkpointId));
+    }
+
+    public ImportProgress importPage(int shard, String backupId, int index, boolean isLast, byte[] page)
+            throws IOException {
+        String target =
+                getShardPath(shard) + "/backup?backup_id=" + backupId + "&index=" + index + (isLast ? "&last=1" : "");
+        return HostJson.decode(sendRequest("POST", target, page), ImportProgress.class);
     }
 
     @Override
@@ -65,8 +89,8 @@ public final class AdminClient implements AutoCloseable {
         client.close();
     }
 
-    private static String getBackupPath(int shard) {
-        return "/v1/cluster/shards/" + shard + "/backup";
+    private static String getShardPath(int shard) {
+        return "/v1/cluster/shards/" + shard;
     }
 
     private byte[] sendRequest(String method, String target) throws IOException {

@@ -1,7 +1,7 @@
 package io.fairbuzz.cli.cluster;
 
-import io.fairbuzz.cli.backup.BackupFile;
 import io.fairbuzz.cli.launcher.ClusterDirectory;
+import io.fairbuzz.server.auth.KeyFile;
 import io.fairbuzz.server.config.Seed;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -50,8 +51,8 @@ final class ClusterInitCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Adds a setting to the file. Repeatable.")
     private Map<String, String> extraSettings = new HashMap<>();
 
-    @Option(names = "--for-backup", paramLabel = "FILE", description = "Prepares a new cluster to restore this backup.")
-    private @Nullable Path backupFile;
+    @ArgGroup(exclusive = false)
+    private @Nullable RestoreOptions restore;
 
     @Override
     public Integer call() throws IOException {
@@ -67,12 +68,12 @@ final class ClusterInitCommand implements Callable<Integer> {
         if (initialNodeCount != null) {
             settings.put("cluster.initial_node_count", initialNodeCount.toString());
         }
-        if (backupFile != null) {
-            settings.putAll(BackupFile.readClusterSettings(backupFile));
+        if (restore != null) {
+            settings.putAll(restore.readSettings());
         }
         settings.putAll(extraSettings);
         ClusterDirectory directory = new ClusterDirectory(outputDirectory);
-        directory.initializeCluster(settings);
+        directory.initializeCluster(settings, restore == null ? KeyFile.generate() : restore.readClientKeys());
         System.out.printf(
                 "Copy %s, which holds secret keys, to every machine. Then start each node:%n"
                         + "  fairbuzz node --config %s --node-id ID --host HOST --data-dir DIR%n",

@@ -1,6 +1,5 @@
 package io.fairbuzz.cli.cluster;
 
-import io.fairbuzz.cli.backup.BackupFile;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -38,8 +38,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a setting of every node. Repeatable.")
     private Map<String, String> overrides = new HashMap<>();
 
-    @Option(names = "--for-backup", paramLabel = "FILE", description = "Prepares a new cluster to restore this backup.")
-    private @Nullable Path backupFile;
+    @ArgGroup(exclusive = false)
+    private @Nullable RestoreOptions restore;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -49,8 +49,8 @@ final class ClusterStartCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--nodes " + count + " is less than the " + storedNodeCount + " nodes stored in " + directory);
         }
-        if (backupFile != null) {
-            LocalCluster.initializeDirectory(directory, count, BackupFile.readClusterSettings(backupFile));
+        if (restore != null) {
+            LocalCluster.initializeDirectory(directory, count, restore.readSettings(), restore.readClientKeys());
         }
         LocalClusterOptions options =
                 LocalClusterOptions.of(directory, count).withBasePort(basePort).withNodeSettings(slot -> overrides);

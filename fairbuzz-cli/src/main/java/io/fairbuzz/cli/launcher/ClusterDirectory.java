@@ -30,8 +30,8 @@ public record ClusterDirectory(Path path) {
         return Files.exists(getConfigFile());
     }
 
-    /** Validates {@code settings}, generates the keys and writes the configuration file last. */
-    public void initializeCluster(Map<String, String> settings) throws IOException {
+    /** Validates {@code settings}, stores the keys and writes the configuration file last. */
+    public void initializeCluster(Map<String, String> settings, KeyFile clientKeys) throws IOException {
         if (isInitialized()) {
             throw new IllegalArgumentException(getConfigFile() + " already exists; its cluster's keys were kept");
         }
@@ -39,7 +39,7 @@ public record ClusterDirectory(Path path) {
         Files.createDirectories(getKeysDirectory());
         Files.setPosixFilePermissions(getKeysDirectory(), PosixFilePermissions.fromString("rwx------"));
         CertificateAuthority.generate().save(getKeysDirectory());
-        KeyFile.generate().write(getKeysDirectory().resolve(ClientSecurityConfig.KEYS_FILE_NAME));
+        clientKeys.write(getKeysDirectory().resolve(ClientSecurityConfig.KEYS_FILE_NAME));
         writeSettings(getConfigFile(), "Shared by all nodes. docs/operations.md describes the keys.", settings);
     }
 

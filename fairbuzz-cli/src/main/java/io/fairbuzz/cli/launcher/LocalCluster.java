@@ -1,6 +1,7 @@
 package io.fairbuzz.cli.launcher;
 
 import io.fairbuzz.protocol.cluster.ClusterManifest;
+import io.fairbuzz.server.auth.KeyFile;
 import io.fairbuzz.server.config.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,6 +73,11 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static void initializeDirectory(Path directory, int nodeCount, Map<String, String> extraSettings)
             throws IOException {
+        initializeDirectory(directory, nodeCount, extraSettings, KeyFile.generate());
+    }
+
+    public static void initializeDirectory(
+            Path directory, int nodeCount, Map<String, String> extraSettings, KeyFile clientKeys) throws IOException {
         List<NodeSlot> founders = IntStream.range(0, Math.min(nodeCount, 3))
                 .mapToObj(index -> new NodeSlot(index, 7400))
                 .toList();
@@ -86,7 +92,7 @@ public final class LocalCluster implements AutoCloseable {
         settings.put("cluster.initial_node_count", String.valueOf(nodeCount));
         settings.put("cluster.replication_factor", nodeCount < 3 ? "1" : "3");
         settings.putAll(extraSettings);
-        new ClusterDirectory(directory).initializeCluster(settings);
+        new ClusterDirectory(directory).initializeCluster(settings, clientKeys);
     }
 
     /** Returns how many nodes have run in {@code directory}. */

@@ -65,6 +65,7 @@ class StorageScaleIT {
         final Map<String, byte[]> rooms = new HashMap<>();
         final List<StoredValue> page = new ArrayList<>();
         int pageBytes;
+        int pageIndex;
         boolean creatingRooms = true;
 
         @Override
@@ -93,13 +94,14 @@ class StorageScaleIT {
 
         void sendPageIfFull(AdminClient admin, int shard) {
             if (pageBytes > 256 * 1024) {
-                sendPage(admin, shard);
+                sendPage(admin, shard, false);
             }
         }
 
-        void sendPage(AdminClient admin, int shard) {
+        void sendPage(AdminClient admin, int shard, boolean isLast) {
             try {
-                admin.importPage(shard, new BackupPage(page).encode());
+                // A page is stored from its end.
+                admin.importPage(shard, "0", pageIndex++, isLast, new BackupPage(page.reversed()).encode());
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             }
@@ -169,7 +171,7 @@ class StorageScaleIT {
                 store.sendPageIfFull(admin, shard);
             }
         }
-        store.sendPage(admin, shard);
+        store.sendPage(admin, shard, true);
     }
 
     static void playRound(ShardState state, String roomId, int round, SplittableRandom random) {

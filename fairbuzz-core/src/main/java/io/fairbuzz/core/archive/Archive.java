@@ -16,14 +16,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rooms, closed questions and feed of one shard. One thread writes, and any may read. The cost of a read does not depend on the size of the room.
  */
 public final class Archive {
-    /** The version of the keys and values, which the live state and each backup record. */
-    public static final int FORMAT_VERSION = 2;
+    /** The version of the keys and values, which each backup page records. Version 3 only adds keys and optional fields. */
+    public static final int FORMAT_VERSION = 3;
+
+    /** Release 0.2.0 installs this release's snapshots during a rolling upgrade, and format 3 did not change this value's layout. */
+    private static final int LIVE_STATE_VERSION = 2;
 
     private static final int PAGES_PER_STEP = 4;
 
@@ -45,8 +49,7 @@ public final class Archive {
         /** For any thread. {@code put} must write to the store's contents of that moment, where reads also find the value. */
         public void completeStore(BiConsumer<byte[], byte[]> put) {
             for (ResultWriter writer : writers) {
-                // The writing thread may continue the original, whose further pages are not part of the snapshot.
-                new ResultWriter(writer.header, writer.results).storePages(put, Integer.MAX_VALUE);
+                writer.copyAllPages(put);
                 synchronized (unfinishedWriters) {
                     unfinishedWriters.remove(writer);
                 }
@@ -54,7 +57,7 @@ public final class Archive {
             put.accept(
                     ArchiveKeys.createLiveStateKey(),
                     new BinaryWriter()
-                            .writeByte(FORMAT_VERSION)
+                            .writeByte(LIVE_STATE_VERSION)
                             .writeValue(liveState)
                             .toByteArray());
         }
@@ -89,6 +92,14 @@ public final class Archive {
 
     public LateWinnerStore getLateWinners() {
         return new LateWinnerStore(store);
+    }
+
+    public RestoreStore getRestore() {
+        return new RestoreStore(store, rooms);
+    }
+
+    public RosterMigration getRosterMigration() {
+        return new RosterMigration(store, rooms, roster);
     }
 
     public RosterStore getRoster() {
@@ -237,6 +248,14 @@ public final class Archive {
     public Snapshot captureSnapshot(Encodable liveState) {
         synchronized (unfinishedWriters) {
             return new Snapshot(liveState, List.copyOf(unfinishedWriters));
+        }
+    }
+
+    /** Returns an action, for any thread, that adds the results which the store now lacks to a copy of its present contents. */
+    public Consumer<KeyValueStore> captureUnfinishedWrites() {
+        synchronized (unfinishedWriters) {
+            List<ResultWriter> writers = List.copyOf(unfinishedWriters);
+            return copy -> writers.forEach(writer -> writer.copyAllPages(copy::put));
         }
     }
 

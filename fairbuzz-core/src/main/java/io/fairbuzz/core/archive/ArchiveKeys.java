@@ -22,6 +22,7 @@ final class ArchiveKeys {
     private static final byte ROOM_CLAIM = 11;
     private static final byte EXPIRY = 12;
     private static final byte RETENTION_CLOCK = 13;
+    private static final byte FEED_GAP = 14;
     private static final byte LATE_WINNER = 30;
 
     /** Exported last, so that a backup which lacks part of a room because of its deletion has the tombstone. */
@@ -29,12 +30,20 @@ final class ArchiveKeys {
 
     private static final byte PENDING_ERASURE = 126;
     private static final byte LIVE_STATE = 127;
+    private static final byte RESTORE_PROGRESS = (byte) 200;
+    private static final byte ROSTER_MIGRATION = (byte) 201;
 
     /** The prefixes of a room's data. The room ID follows each of them. */
     private static final List<Byte> ROOM_DATA = List.of(
             ROOM, HEADER, LATE_ANSWER, RESULTS, INDEX, DEPARTURE, QUESTION_BODY, JUDGEMENT, PLAYER, LATE_WINNER);
 
     static final KeyRange ROOMS = KeyRange.ofPrefix(ROOM);
+    static final KeyRange RULING_HEADERS = KeyRange.ofPrefix(HEADER);
+    static final KeyRange DEPARTURES = KeyRange.ofPrefix(DEPARTURE);
+    static final KeyRange QUESTION_BODIES = KeyRange.ofPrefix(QUESTION_BODY);
+    static final KeyRange PLAYERS = KeyRange.ofPrefix(PLAYER);
+    static final KeyRange ROOM_CLAIMS = KeyRange.ofPrefix(ROOM_CLAIM);
+    static final KeyRange FEED_GAPS = KeyRange.ofPrefix(FEED_GAP);
     static final KeyRange EXPIRIES = KeyRange.ofPrefix(EXPIRY);
     static final KeyRange PENDING_ERASURES = KeyRange.ofPrefix(PENDING_ERASURE);
     static final KeyRange EXPORTED = new KeyRange(new byte[] {ROOM}, new byte[] {PENDING_ERASURE});
@@ -50,7 +59,19 @@ final class ArchiveKeys {
     }
 
     static byte[] createFeedKey(long position) {
-        return ByteBuffer.allocate(1 + Long.BYTES).put(FEED).putLong(position).array();
+        return createPositionKey(FEED, position);
+    }
+
+    static byte[] createFeedGapKey(long lastPosition) {
+        return createPositionKey(FEED_GAP, lastPosition);
+    }
+
+    static byte[] createRestoreProgressKey() {
+        return new byte[] {RESTORE_PROGRESS};
+    }
+
+    static byte[] createRosterMigrationKey() {
+        return new byte[] {ROSTER_MIGRATION};
     }
 
     /** Returns the position in a feed key, or 0 for any other key. */
@@ -173,6 +194,26 @@ final class ArchiveKeys {
     static byte[] skipRoom(byte[] key) {
         return KeyRange.ofPrefix(startRoomKey(key[0], parseRoomId(key)).toByteArray())
                 .end();
+    }
+
+    /** Requires a key whose room ID is followed by a question number. */
+    static int parseQuestion(byte[] key) {
+        return skipRoomId(key).readInt();
+    }
+
+    static String parseDepartedPlayerId(byte[] departureKey) {
+        return skipRoomId(departureKey).readString();
+    }
+
+    private static BinaryReader skipRoomId(byte[] key) {
+        BinaryReader reader = new BinaryReader(key);
+        reader.readByte();
+        reader.readBytes();
+        return reader;
+    }
+
+    private static byte[] createPositionKey(byte prefix, long position) {
+        return ByteBuffer.allocate(1 + Long.BYTES).put(prefix).putLong(position).array();
     }
 
     private static BinaryWriter startRoomKey(byte prefix, String roomId) {

@@ -6,15 +6,18 @@ import io.fairbuzz.core.codec.Encodable;
 import java.util.List;
 
 /** A run of one shard's stored values in key order, as a backup holds it. */
-public record BackupPage(List<StoredValue> values) implements Encodable {
+public record BackupPage(int formatVersion, List<StoredValue> values) implements Encodable {
+    public BackupPage(List<StoredValue> values) {
+        this(Archive.FORMAT_VERSION, values);
+    }
+
     public static BackupPage decode(byte[] bytes) {
         BinaryReader reader = new BinaryReader(bytes);
-        Archive.readFormatVersion("a backup page", reader);
-        return new BackupPage(reader.readList(StoredValue::read));
+        return new BackupPage(Archive.readFormatVersion("a backup page", reader), reader.readList(StoredValue::read));
     }
 
     @Override
     public void write(BinaryWriter writer) {
-        writer.writeByte(Archive.FORMAT_VERSION).writeList(values);
+        writer.writeByte(formatVersion).writeList(values);
     }
 }

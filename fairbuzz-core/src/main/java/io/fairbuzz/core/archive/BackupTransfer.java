@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Copies stored values to and from a backup. The data of a deleted room goes in neither direction. */
@@ -28,11 +29,23 @@ final class BackupTransfer {
     }
 
     List<StoredValue> exportPage(byte[] afterKey) {
-        remainingRange = ArchiveKeys.EXPORTED.startAfter(afterKey);
+        return readValues(ArchiveKeys.EXPORTED.startAfter(afterKey), MAX_PAGE_BYTES, value -> value);
+    }
+
+    /** Returns the first values of {@code range}, as {@code convert} returns them. It returns null to omit one. */
+    List<StoredValue> readValues(KeyRange range, int maxBytes, Function<StoredValue, @Nullable StoredValue> convert) {
+        remainingRange = range;
         while (remainingRange != null) {
-            KeyRange range = remainingRange;
+            KeyRange scannedRange = remainingRange;
             remainingRange = null;
-            store.scan(range, this::exportValue);
+            store.scan(scannedRange, value -> {
+                if (isDeleted(value.key())) {
+                    remainingRange = new KeyRange(ArchiveKeys.skipRoom(value.key()), range.end());
+                    return false;
+                }
+                StoredValue converted = convert.apply(value);
+                return converted == null || addValue(converted, maxBytes);
+            });
         }
         return page;
     }
@@ -40,7 +53,8 @@ final class BackupTransfer {
     /** Returns the highest feed position among {@code values}, or 0. */
     long importPage(List<StoredValue> values) {
         long feedPosition = 0;
-        for (StoredValue value : values) {
+        // A concurrent read that finds a value must find those that it refers to.
+        for (StoredValue value : values.reversed()) {
             if (ArchiveKeys.EXPORTED.contains(value.key()) && !isDeleted(value.key())) {
                 store.put(value.key(), value.value());
                 feedPosition = Math.max(feedPosition, ArchiveKeys.parseFeedPosition(value.key()));
@@ -49,13 +63,9 @@ final class BackupTransfer {
         return feedPosition;
     }
 
-    private boolean exportValue(StoredValue value) {
-        if (isDeleted(value.key())) {
-            remainingRange = new KeyRange(ArchiveKeys.skipRoom(value.key()), ArchiveKeys.EXPORTED.end());
-            return false;
-        }
+    private boolean addValue(StoredValue value, int maxBytes) {
         pageBytes += value.key().length + value.value().length;
-        return (page.isEmpty() || pageBytes <= MAX_PAGE_BYTES) && page.add(value);
+        return (page.isEmpty() || pageBytes <= maxBytes) && page.add(value);
     }
 
     private boolean isDeleted(byte[] key) {

@@ -48,6 +48,11 @@ final class ResultWriter {
         return true;
     }
 
+    /** For any thread. The writing thread may continue this writer meanwhile. */
+    void copyAllPages(BiConsumer<byte[], byte[]> put) {
+        new ResultWriter(header, results).storePages(put, Integer.MAX_VALUE);
+    }
+
     /** For any thread. */
     List<PlayerResult> getPage(int page) {
         return results.getResults()

@@ -11,6 +11,7 @@ import io.fairbuzz.core.model.RoomSettings;
  * @param lastRuled the number of its last question with a ruling, or 0
  * @param activeTick the retention clock at its last activity; maintained only with a retention period
  * @param lastJudgedWhileOpen the number of the last question that got a judgement before its ruling, or 0
+ * @param closedAfterRestore whether the room was open in a backup from which it was restored, and is now closed
  */
 public record RoomHeader(
         RoomSettings settings,
@@ -18,22 +19,28 @@ public record RoomHeader(
         RoomMetadata metadata,
         boolean closed,
         long activeTick,
-        int lastJudgedWhileOpen)
+        int lastJudgedWhileOpen,
+        boolean closedAfterRestore)
         implements Encodable {
-    public RoomHeader withLastRuled(int question) {
-        return new RoomHeader(settings, question, metadata, closed, activeTick, lastJudgedWhileOpen);
+    public static RoomHeader create(RoomSettings settings, RoomMetadata metadata, long tick) {
+        return new RoomHeader(settings, 0, metadata, false, tick, 0, false);
     }
 
-    public RoomHeader withClosed() {
-        return new RoomHeader(settings, lastRuled, metadata, true, activeTick, lastJudgedWhileOpen);
+    public RoomHeader withLastRuled(int question) {
+        return new RoomHeader(
+                settings, question, metadata, closed, activeTick, lastJudgedWhileOpen, closedAfterRestore);
+    }
+
+    public RoomHeader withClosed(boolean afterRestore) {
+        return new RoomHeader(settings, lastRuled, metadata, true, activeTick, lastJudgedWhileOpen, afterRestore);
     }
 
     public RoomHeader withActiveTick(long tick) {
-        return new RoomHeader(settings, lastRuled, metadata, closed, tick, lastJudgedWhileOpen);
+        return new RoomHeader(settings, lastRuled, metadata, closed, tick, lastJudgedWhileOpen, closedAfterRestore);
     }
 
     public RoomHeader withLastJudgedWhileOpen(int question) {
-        return new RoomHeader(settings, lastRuled, metadata, closed, activeTick, question);
+        return new RoomHeader(settings, lastRuled, metadata, closed, activeTick, question, closedAfterRestore);
     }
 
     /** Reads a whole stored value, which ends after {@code lastRuled} in format 1. */
@@ -47,8 +54,9 @@ public record RoomHeader(
                         RoomMetadata.read(reader),
                         reader.readBoolean(),
                         reader.readLong(),
-                        reader.readInt())
-                : new RoomHeader(settings, lastRuled, RoomMetadata.NONE, false, 0, 0);
+                        reader.readInt(),
+                        reader.hasRemaining() && reader.readBoolean())
+                : create(settings, RoomMetadata.NONE, 0).withLastRuled(lastRuled);
     }
 
     @Override
@@ -59,5 +67,8 @@ public record RoomHeader(
                 .writeBoolean(closed)
                 .writeNumber(activeTick)
                 .writeNumber(lastJudgedWhileOpen);
+        if (closedAfterRestore) {
+            writer.writeBoolean(true);
+        }
     }
 }

@@ -18,9 +18,13 @@ public final class RosterStore {
     }
 
     public void markJoined(String roomId, String playerId) {
+        setJoined(roomId, playerId, true);
+    }
+
+    void setJoined(String roomId, String playerId, boolean hasJoined) {
         RosterEntry entry = findEntry(roomId, playerId);
-        if (entry == null || !entry.hasJoined()) {
-            putEntry(roomId, new RosterEntry(playerId, true, entry == null ? null : entry.banReason()));
+        if (entry == null || entry.hasJoined() != hasJoined) {
+            putEntry(roomId, new RosterEntry(playerId, hasJoined, entry == null ? null : entry.banReason()));
         }
     }
 

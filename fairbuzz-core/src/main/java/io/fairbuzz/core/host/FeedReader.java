@@ -3,6 +3,7 @@ package io.fairbuzz.core.host;
 import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.LateWinner;
 import io.fairbuzz.core.archive.QuestionOutcome;
@@ -22,12 +23,13 @@ final class FeedReader {
         this.archive = archive;
     }
 
-    HostReply readPage(HostRequest.GetFeed request, long feedLength) {
+    HostReply readPage(HostRequest.GetFeed request, long feedLength, List<FeedGap> gaps) {
         List<ListedEvent> events = new ArrayList<>();
-        long lastPosition = Math.min(feedLength, request.after() + request.limit() + MAX_SKIPPED_COUNT);
+        int remainingCount = request.limit() + MAX_SKIPPED_COUNT;
         long position = request.after();
-        while (position < lastPosition && events.size() < request.limit()) {
-            ListedEvent event = readEvent(++position);
+        while (position < feedLength && events.size() < request.limit() && remainingCount-- > 0) {
+            position = FeedGap.getNextPosition(gaps, position);
+            ListedEvent event = readEvent(position);
             if (!request.rulingsOnly() || (event.item().type() == FeedItem.Type.RULING && event.ruling() != null)) {
                 events.add(event);
             }

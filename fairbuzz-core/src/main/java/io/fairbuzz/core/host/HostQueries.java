@@ -1,6 +1,7 @@
 package io.fairbuzz.core.host;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
@@ -10,6 +11,7 @@ import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -37,7 +39,7 @@ public final class HostQueries {
         this.state = state;
         this.archive = state.getArchive();
         this.readOnly = readOnly;
-        this.lists = new ListQueries(state, questionAges);
+        this.lists = new ListQueries(state, readOnly, questionAges);
     }
 
     /** Returns whether only the primary can answer {@code request}. */
@@ -56,7 +58,8 @@ public final class HostQueries {
                     HostRequest.CloseRoom _,
                     HostRequest.DeleteRoom _,
                     HostRequest.AppendEmptyEntry _,
-                    HostRequest.ImportValues _ -> true;
+                    HostRequest.ImportPage _,
+                    HostRequest.MigrateRoster _ -> true;
             case HostRequest.GetRoom _,
                     HostRequest.GetRuling _,
                     HostRequest.GetAnswer _,
@@ -66,6 +69,10 @@ public final class HostQueries {
                     HostRequest.ListQuestions _,
                     HostRequest.GetQuestion _,
                     HostRequest.ListAnswers _,
+                    HostRequest.CreateCheckpoint _,
+                    HostRequest.ExportCheckpoint _,
+                    HostRequest.GetRestoreState _,
+                    HostRequest.FindRoomClaim _,
                     HostRequest.ExportValues _ -> false;
         };
     }
@@ -99,6 +106,9 @@ public final class HostQueries {
             case HostRequest.ListQuestions list ->
                 withRoom(list.roomId(), room -> lists.listQuestions(room, list.afterQuestion(), list.limit()));
             case HostRequest.ListAnswers list -> withRoom(list.roomId(), room -> listAnswers(room, list));
+            case HostRequest.GetRestoreState _ -> new QueryStep.Done(HostReply.RestoreState.load(archive.getRestore()));
+            case HostRequest.FindRoomClaim find ->
+                new QueryStep.Done(new HostReply.FoundClaim(archive.getRooms().findClaim(find.keyHash())));
             case HostRequest.ExportValues export ->
                 new QueryStep.Done(
                         new HostReply.Values(archive.exportValues(HexFormat.of().parseHex(export.afterKey()))));
@@ -174,11 +184,17 @@ public final class HostQueries {
 
     private QueryStep readFeed(HostRequest.GetFeed request) {
         long feedLength = state.getRulingCount();
+        List<FeedGap> gaps = readOnly ? archive.getRestore().listGaps() : List.of();
+        FeedGap gap = FeedGap.findGap(gaps, request.after(), feedLength);
+        if (gap != null) {
+            return new QueryStep.Done(new HostReply.CursorNotInBackup(gap.lastPosition()));
+        }
         if (request.after() < 0 || request.after() > feedLength) {
             return new QueryStep.Done(new HostReply.Failure(
                     readOnly ? HostReply.Reason.NOT_IN_BACKUP : HostReply.Reason.CURSOR_OUT_OF_RANGE));
         }
-        Supplier<QueryStep> read = () -> new QueryStep.Done(new FeedReader(archive).readPage(request, feedLength));
+        Supplier<QueryStep> read =
+                () -> new QueryStep.Done(new FeedReader(archive).readPage(request, feedLength, gaps));
         return request.after() == feedLength ? read.get() : new QueryStep.ReadArchive(read);
     }
 

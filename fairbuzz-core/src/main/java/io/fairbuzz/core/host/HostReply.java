@@ -1,6 +1,8 @@
 package io.fairbuzz.core.host;
 
 import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.RestoreProgress;
+import io.fairbuzz.core.archive.RestoreStore;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.archive.RulingHeader;
@@ -55,7 +57,9 @@ public sealed interface HostReply extends Encodable {
         PLAYER_NOT_FOUND,
         TOO_MANY_JUDGEMENTS,
         /** The open questions fill their share of the heap. A retry is safe. */
-        QUESTION_MEMORY_FULL
+        QUESTION_MEMORY_FULL,
+        /** The shard awaits the rest of its backup. A retry is safe. */
+        RESTORE_INCOMPLETE
     }
 
     /**
@@ -251,6 +255,42 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
+    record CheckpointCreated(long checkpointId) implements HostReply {
+        /** Any JSON parser reads such a number exactly. */
+        public static final long MAX_ID = 1L << 53;
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(50).writeNumber(checkpointId);
+        }
+    }
+
+    record RestoreState(RestoreProgress progress, boolean hasRoomClaims) implements HostReply {
+        static RestoreState load(RestoreStore restore) {
+            return new RestoreState(restore.readProgress(), restore.hasRoomClaims());
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(51).writeValue(progress).writeBoolean(hasRoomClaims);
+        }
+    }
+
+    record FoundClaim(@Nullable RoomClaim claim) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(52).writeOptional(claim);
+        }
+    }
+
+    /** The feed cursor is newer than the restored backup. The events since the restore follow {@code resumeCursor}. */
+    record CursorNotInBackup(long resumeCursor) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(53).writeNumber(resumeCursor);
+        }
+    }
+
     static HostReply read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Created(reader.readBoolean());
@@ -289,6 +329,10 @@ public sealed interface HostReply extends Encodable {
                 new AnswerList(reader.readList(ListedAnswer::read), CloseEvidence.read(reader), reader.readBoolean());
             case 40 -> new FencingTokenIssued(FencingToken.read(reader));
             case 41 -> new FencingTokenStale();
+            case 50 -> new CheckpointCreated(reader.readLong());
+            case 51 -> new RestoreState(RestoreProgress.read(reader), reader.readBoolean());
+            case 52 -> new FoundClaim(reader.readOptional(RoomClaim::read));
+            case 53 -> new CursorNotInBackup(reader.readLong());
             default -> throw reader.createTagError(HostReply.class);
         };
     }

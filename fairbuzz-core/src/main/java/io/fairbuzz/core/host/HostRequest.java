@@ -1,8 +1,8 @@
 package io.fairbuzz.core.host;
 
+import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
-import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
@@ -75,19 +75,11 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** Reads the stored values after the hex key {@code afterKey}, for a backup. Answered with {@link HostReply.Values}. */
+    /** Reads the stored values after the hex key {@code afterKey}, for a backup at protocol version 2. Answered with {@link HostReply.Values}. */
     record ExportValues(String afterKey) implements HostRequest {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(8).writeHex(afterKey);
-        }
-    }
-
-    /** Restores exported values into a read-only shard. Idempotent. Answered with {@link HostReply.Created}. */
-    record ImportValues(List<StoredValue> values) implements HostRequest {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(9).writeList(values);
         }
     }
 
@@ -255,6 +247,54 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
+    /** Answered with {@link HostReply.CheckpointCreated}. */
+    record CreateCheckpoint() implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(50);
+        }
+    }
+
+    /** Like {@link ExportValues}, on the replica that holds the checkpoint. */
+    record ExportCheckpoint(long checkpointId, String afterKey) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(51).writeNumber(checkpointId).writeHex(afterKey);
+        }
+    }
+
+    /** Idempotent. Answered with {@link HostReply.RestoreState}. */
+    record ImportPage(RestorePage page) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(52).writeValue(page);
+        }
+    }
+
+    /** Answered with {@link HostReply.RestoreState}. */
+    record GetRestoreState() implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(53);
+        }
+    }
+
+    /** Answered with {@link HostReply.FoundClaim}. */
+    record FindRoomClaim(String keyHash) implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(54).writeHex(keyHash);
+        }
+    }
+
+    /** Commits the next page of the roster migration. Answered with {@link HostReply.Created}. */
+    record MigrateRoster() implements HostRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(55);
+        }
+    }
+
     static HostRequest read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 2 -> new GetRoom(reader.readString());
@@ -266,7 +306,7 @@ public sealed interface HostRequest extends Encodable {
             case 6 -> new GetAnswer(reader.readString(), reader.readInt(), reader.readString());
 
             case 8 -> new ExportValues(reader.readHex());
-            case 9 -> new ImportValues(reader.readList(StoredValue::read));
+
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));
             case 3 ->
                 new ReserveTokens(reader.readString(), reader.readInt(), reader.readList(BinaryReader::readString));
@@ -287,6 +327,12 @@ public sealed interface HostRequest extends Encodable {
             case 22 -> new ListAnswers(reader.readString(), reader.readInt(), reader.readInt(), reader.readInt());
             case 40 -> new GetFencingToken();
             case 41 -> new Fenced(FencingToken.read(reader), HostRequest.read(reader));
+            case 50 -> new CreateCheckpoint();
+            case 51 -> new ExportCheckpoint(reader.readLong(), reader.readHex());
+            case 52 -> new ImportPage(RestorePage.read(reader));
+            case 53 -> new GetRestoreState();
+            case 54 -> new FindRoomClaim(reader.readHex());
+            case 55 -> new MigrateRoster();
             default -> throw reader.createTagError(HostRequest.class);
         };
     }

@@ -24,10 +24,12 @@ final class ListQueries {
 
     private final ShardState state;
     private final Archive archive;
+    private final boolean restored;
     private final ToLongFunction<String> questionAges;
 
-    ListQueries(ShardState state, ToLongFunction<String> questionAges) {
+    ListQueries(ShardState state, boolean restored, ToLongFunction<String> questionAges) {
         this.state = state;
+        this.restored = restored;
         this.archive = state.getArchive();
         this.questionAges = questionAges;
     }
@@ -108,7 +110,18 @@ final class ListQueries {
 
     private ListedQuestion readRuledQuestion(String roomId, int number) {
         RulingHeader header = requireNonNull(archive.findRuling(roomId, number));
-        return new ListedQuestion(number, archive.findQuestionBody(header), null, JudgedRuling.load(archive, header));
+        return new ListedQuestion(
+                number,
+                archive.findQuestionBody(header),
+                null,
+                JudgedRuling.load(archive, header),
+                mayLackJudgements(roomId));
+    }
+
+    /** The original cluster may have accepted judgements after the backup, unless the room was closed by then. */
+    private boolean mayLackJudgements(String roomId) {
+        RoomHeader header = restored ? archive.getRooms().findHeader(roomId) : null;
+        return header != null && (!header.closed() || header.closedAfterRestore());
     }
 
     private @Nullable ListedQuestion describeOpenQuestion(Room room) {
@@ -122,7 +135,8 @@ final class ListQueries {
                                 open.getAnswerCount(),
                                 open.getUndecidedCount(),
                                 questionAges.applyAsLong(room.getId())),
-                        null);
+                        null,
+                        false);
     }
 
     private ListedRoom describeRoom(String roomId, RoomHeader header) {

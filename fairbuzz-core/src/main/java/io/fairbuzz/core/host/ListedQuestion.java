@@ -11,18 +11,32 @@ public record ListedQuestion(
         int question,
         @Nullable QuestionSettings body,
         @Nullable QuestionProgress progress,
-        @Nullable JudgedRuling ruling)
+        @Nullable JudgedRuling ruling,
+        boolean judgementsMayBeMissing)
         implements Encodable {
+    /** A value of the byte that states whether {@code ruling} is present. Release 0.2.0 reads it as true. */
+    private static final int RULING_MAY_LACK_JUDGEMENTS = 2;
+
     public static ListedQuestion read(BinaryReader reader) {
+        int question = reader.readInt();
+        QuestionSettings body = reader.readOptional(QuestionSettings::read);
+        QuestionProgress progress = reader.readOptional(QuestionProgress::read);
+        int rulingTag = reader.readByte();
         return new ListedQuestion(
-                reader.readInt(),
-                reader.readOptional(QuestionSettings::read),
-                reader.readOptional(QuestionProgress::read),
-                reader.readOptional(JudgedRuling::read));
+                question,
+                body,
+                progress,
+                rulingTag == 0 ? null : JudgedRuling.read(reader),
+                rulingTag == RULING_MAY_LACK_JUDGEMENTS);
     }
 
     @Override
     public void write(BinaryWriter writer) {
-        writer.writeNumber(question).writeOptional(body).writeOptional(progress).writeOptional(ruling);
+        writer.writeNumber(question).writeOptional(body).writeOptional(progress);
+        if (ruling != null && judgementsMayBeMissing) {
+            writer.writeByte(RULING_MAY_LACK_JUDGEMENTS).writeValue(ruling);
+        } else {
+            writer.writeOptional(ruling);
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.fairbuzz.core.host;
 import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.RoomExpiry;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
@@ -27,7 +28,7 @@ public final class RoomCommands {
     private final ShardState state;
     private final Archive archive;
     private final PrimaryControl primary;
-    private final boolean appendsToFeed;
+    private final boolean restored;
 
     /** Tokens issued for each room in this term, least recently used first. A lost count only affects load balance. */
     private final LinkedHashMap<String, Long> tokenCounts = new LinkedHashMap<>();
@@ -39,17 +40,8 @@ public final class RoomCommands {
         this.state = state;
         this.archive = state.getArchive();
         this.primary = primary;
-        this.appendsToFeed = !readOnly;
+        this.restored = readOnly;
         this.nextRetentionTickAt = now + RETENTION_TICK_MICROS;
-    }
-
-    /** Returns whether a shard takes the command {@code request}. A restored one must still meet erasure requests. */
-    public static boolean isPermitted(HostRequest request, boolean readOnly) {
-        return switch (request) {
-            case HostRequest.DeleteRoom _, HostRequest.AppendEmptyEntry _ -> true;
-            case HostRequest.ImportValues _ -> readOnly;
-            default -> !readOnly;
-        };
     }
 
     /** Handles any command but the opening of questions. */
@@ -67,8 +59,14 @@ public final class RoomCommands {
                         new LogRecord.ClaimRoomId(claim.keyHash(), claim.claim()),
                         _ -> reply.accept(new HostReply.Claimed(
                                 requireNonNull(archive.getRooms().findClaim(claim.keyHash())))));
-            case HostRequest.ImportValues values ->
-                primary.commitRecord(new LogRecord.ImportValues(values.values()), _ -> reply.accept(DONE));
+            case HostRequest.ImportPage next ->
+                primary.commitRecord(
+                        new LogRecord.ImportPage(next.page()),
+                        _ -> reply.accept(HostReply.RestoreState.load(archive.getRestore())));
+            case HostRequest.MigrateRoster _ ->
+                primary.commitRecord(
+                        new LogRecord.MigrateRoster(archive.getRosterMigration().readNextPage()),
+                        _ -> reply.accept(DONE));
             case HostRequest.AppendEmptyEntry _ ->
                 primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> reply.accept(DONE));
             case HostRequest.ReserveTokens reserve ->
@@ -103,7 +101,7 @@ public final class RoomCommands {
     public void runTimers(long now) {
         if (now >= nextRetentionTickAt) {
             nextRetentionTickAt = now + RETENTION_TICK_MICROS;
-            if (!archive.getRooms().listExpiries(1).isEmpty()) {
+            if (!archive.getRooms().listExpiries(1).isEmpty() && !isInPhase(RestoreProgress.Phase.IMPORTING)) {
                 primary.commitRecord(new LogRecord.AdvanceRetentionClock(), _ -> checkDueExpiries());
             }
         }
@@ -117,7 +115,16 @@ public final class RoomCommands {
         if (archive.getRooms().isDeleted(roomId)) {
             return new HostReply.Failure(HostReply.Reason.ROOM_DELETED);
         }
-        return new HostReply.Failure(appendsToFeed ? HostReply.Reason.ROOM_NOT_FOUND : HostReply.Reason.NOT_IN_BACKUP);
+        return new HostReply.Failure(restored ? HostReply.Reason.NOT_IN_BACKUP : HostReply.Reason.ROOM_NOT_FOUND);
+    }
+
+    /** A restored shard has unused feed positions only once its restore has finished. */
+    private boolean canAppendToFeed() {
+        return !restored || isInPhase(RestoreProgress.Phase.FINISHED);
+    }
+
+    private boolean isInPhase(RestoreProgress.Phase phase) {
+        return restored && archive.getRestore().readProgress().phase() == phase;
     }
 
     private HostReply countTokens(HostRequest.ReserveTokens request) {
@@ -176,7 +183,7 @@ public final class RoomCommands {
     }
 
     private void closeRoom(String roomId, boolean deletes, Consumer<HostReply> reply) {
-        primary.commitRecord(new LogRecord.CloseRoom(roomId, appendsToFeed), _ -> {
+        primary.commitRecord(new LogRecord.CloseRoom(roomId, canAppendToFeed()), _ -> {
             Room room = state.findRoom(roomId);
             if (room == null) {
                 reply.accept(deletes && archive.getRooms().isDeleted(roomId) ? DONE : explainRejection(roomId));
@@ -194,7 +201,7 @@ public final class RoomCommands {
     private void deleteClosedRoom(String roomId, Runnable completion) {
         removeAllMembers(
                 roomId,
-                () -> primary.commitRecord(new LogRecord.DeleteRoom(roomId, appendsToFeed), _ -> completion.run()));
+                () -> primary.commitRecord(new LogRecord.DeleteRoom(roomId, canAppendToFeed()), _ -> completion.run()));
     }
 
     /** Takes one commit for each step, so that other rooms do not wait for a large one. */
@@ -214,7 +221,7 @@ public final class RoomCommands {
                 // Closing restarts the retention period, in which the host pays the winners.
                 closeRoom(room.getId(), false, _ -> {});
             }
-            primary.commitRecord(new LogRecord.CheckExpiry(expiry, appendsToFeed), expired -> {
+            primary.commitRecord(new LogRecord.CheckExpiry(expiry, canAppendToFeed()), expired -> {
                 if (expired) {
                     deleteClosedRoom(expiry.roomId(), () -> {});
                 }

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.log;
 
+import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomExpiry;
 import io.fairbuzz.core.archive.RoomMetadata;
@@ -142,9 +143,7 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
-    /**
-     * Copies part of a backup into a read-only shard.
-     */
+    /** Copies part of a backup into a restored shard. Only the logs of release 0.2.0 and earlier hold this record. */
     record ImportValues(List<StoredValue> values) implements LogRecord {
         @Override
         public void write(BinaryWriter writer) {
@@ -235,7 +234,7 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
-    /** Requires that no question is open. The primary releases the seats afterward. {@code appendsToFeed} is false in a restored shard, because the original cluster has used its further feed positions. */
+    /** Requires that no question is open. The primary releases the seats afterward. {@code appendsToFeed} is false in a restored shard that has no feed gap yet. */
     record CloseRoom(String roomId, boolean appendsToFeed) implements LogRecord {
         @Override
         public void write(BinaryWriter writer) {
@@ -266,6 +265,34 @@ public sealed interface LogRecord extends Encodable {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(29).writeValue(expiry).writeBoolean(appendsToFeed);
+        }
+    }
+
+    /** Has no effect unless {@code page} is the next one of an unfinished restore. */
+    record ImportPage(RestorePage page) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return 3;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(50).writeValue(page);
+        }
+    }
+
+    /** The primary's next page of the {@link io.fairbuzz.core.archive.RosterMigration}. */
+    record MigrateRoster(List<StoredValue> page) implements LogRecord {
+        public static final int PROTOCOL_VERSION = 3;
+
+        @Override
+        public int getProtocolVersion() {
+            return PROTOCOL_VERSION;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(51).writeList(page);
         }
     }
 
@@ -301,6 +328,8 @@ public sealed interface LogRecord extends Encodable {
             case 27 -> new DeleteRoom(reader.readString(), reader.readBoolean());
             case 28 -> new AdvanceRetentionClock();
             case 29 -> new CheckExpiry(RoomExpiry.read(reader), reader.readBoolean());
+            case 50 -> new ImportPage(RestorePage.read(reader));
+            case 51 -> new MigrateRoster(reader.readList(StoredValue::read));
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

@@ -26,7 +26,7 @@ final class RoomLifecycle {
         if (rooms.findHeader(roomId) != null || rooms.isDeleted(roomId)) {
             return false;
         }
-        RoomHeader header = new RoomHeader(create.settings(), 0, create.metadata(), false, tick, 0);
+        RoomHeader header = RoomHeader.create(create.settings(), create.metadata(), tick);
         rooms.putHeader(roomId, header);
         if (create.metadata().retentionSeconds() > 0) {
             rooms.putExpiry(new RoomExpiry(roomId, Room.computeDueTick(header)));
@@ -58,7 +58,7 @@ final class RoomLifecycle {
         if (room.isClosed() || room.openQuestion != null) {
             return false;
         }
-        updateHeader(room, room.header.withClosed());
+        updateHeader(room, room.header.withClosed(feed.isRestored()));
         if (appendsToFeed) {
             feed.appendItem(new FeedItem(FeedItem.Type.ROOM_CLOSED, room.getId(), 0, 0));
         }
@@ -73,9 +73,13 @@ final class RoomLifecycle {
     }
 
     /** Reads the stored tick, which the import of a backup may have changed. */
+    void loadClock() {
+        tick = rooms.readRetentionTick();
+    }
+
     void advanceClock() {
-        tick = rooms.readRetentionTick() + 1;
-        rooms.putRetentionTick(tick);
+        loadClock();
+        rooms.putRetentionTick(++tick);
     }
 
     /** {@code room} is null if it is deleted, or if a restore has yet to import it. */

@@ -2,6 +2,7 @@ package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomHeader;
 import io.fairbuzz.core.archive.RosterStore;
 import io.fairbuzz.core.archive.RulingHeader;
@@ -51,6 +52,7 @@ public final class ShardState {
             liveRooms.values().forEach(room -> countRoom(room, 1));
             if (formatVersion == 1) {
                 liveRooms.values().forEach(this::migrateRoom);
+                archive.getRosterMigration().addDepartedPlayers();
             }
         }
     }
@@ -97,6 +99,11 @@ public final class ShardState {
             case LogRecord.MarkServedTime mark -> findOpenQuestion(mark.roomId(), mark.question()) != null;
             case LogRecord.ImportValues values -> {
                 feed.extendTo(archive.importValues(values.values()));
+                yield true;
+            }
+            case LogRecord.ImportPage next -> importPage(next.page());
+            case LogRecord.MigrateRoster migrate -> {
+                archive.getRosterMigration().applyPage(migrate.page(), this::hasSeat);
                 yield true;
             }
             case LogRecord.ClaimRoomId claim -> lifecycle.claimRoomId(claim);
@@ -183,6 +190,22 @@ public final class ShardState {
         if (room.openQuestion != null) {
             archive.putQuestionBody(room.getId(), room.openQuestion.getNumber(), room.openQuestion.getSettings());
         }
+    }
+
+    private boolean importPage(RestorePage page) {
+        if (!archive.getRestore().isNextPage(page)) {
+            return false;
+        }
+        feed.extendTo(archive.importValues(page.values()));
+        archive.getRestore().recordPage(page, feed.getLength());
+        feed.loadResumePosition();
+        lifecycle.loadClock();
+        return true;
+    }
+
+    private boolean hasSeat(String roomId, String playerId) {
+        Room room = liveRooms.get(roomId);
+        return room != null && room.findSeat(playerId) != null;
     }
 
     private boolean updateRoster(String roomId, Consumer<RosterStore> update) {

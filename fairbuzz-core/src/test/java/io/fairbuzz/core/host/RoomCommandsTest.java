@@ -3,8 +3,10 @@ package io.fairbuzz.core.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.archive.QuestionOutcome;
+import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.archive.StoredValue;
@@ -42,6 +44,7 @@ class RoomCommandsTest implements PrimaryControl {
     private RoomCommands commands = new RoomCommands(state, this, false, 0);
     private long now;
     private int recordCount;
+    private boolean restored;
 
     @Test
     void theNextCorrectPlayerWinsAcrossResultPages() {
@@ -174,9 +177,10 @@ class RoomCommandsTest implements PrimaryControl {
 
         sendRequest(new HostRequest.DeleteRoom(ROOM));
         assertFailure(new HostRequest.GetRuling(ROOM, 1, 0, 9, 0), HostReply.Reason.ROOM_DELETED);
-        assertThat(readFeed(0, false).cursor())
-                .as("positions after the backup stay unused")
-                .isEqualTo(2);
+        assertThat(readFeed(0, false).events())
+                .map(ListedEvent::position)
+                .as("the positions that the original cluster may have used are skipped")
+                .containsExactly(1L, 2L, FeedGap.MIN_RESUME_POSITION + 1, FeedGap.MIN_RESUME_POSITION + 2);
     }
 
     @Test
@@ -293,7 +297,7 @@ class RoomCommandsTest implements PrimaryControl {
             commands.submitRequest(decoded, replies::add);
             runCommits();
         } else {
-            replies.add(new HostQueries(state, false).answerQuery(decoded, "n1"));
+            replies.add(new HostQueries(state, restored).answerQuery(decoded, "n1"));
         }
         assertThat(replies).hasSize(1);
         return HostReply.read(new BinaryReader(replies.getFirst().encode()));
@@ -322,6 +326,10 @@ class RoomCommandsTest implements PrimaryControl {
     private void restorePages(List<List<StoredValue>> pages) {
         state = new ShardState(new Archive(new MemoryStore()));
         commands = new RoomCommands(state, this, true, now);
-        pages.reversed().forEach(page -> sendRequest(new HostRequest.ImportValues(page)));
+        restored = true;
+        for (int index = 0; index < pages.size(); index++) {
+            sendRequest(new HostRequest.ImportPage(new RestorePage(
+                    "a", index, index == pages.size() - 1, 0, pages.reversed().get(index))));
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.fairbuzz.protocol.cluster;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,21 @@ public record ClusterStatus(
         List<NodeStatus> nodes,
         List<ShardStatus> shards,
         List<String> risks) {
+    public ClusterStatus withAddedRisks(List<String> addedRisks) {
+        return new ClusterStatus(
+                clusterId,
+                protocolVersion,
+                questionsCanRun,
+                cached,
+                cacheAgeMs,
+                mapVersion,
+                replicationFactor,
+                controlLeader,
+                controlMembers,
+                nodes,
+                shards,
+                Stream.concat(addedRisks.stream(), risks.stream()).toList());
+    }
 
     /**
      * One member.

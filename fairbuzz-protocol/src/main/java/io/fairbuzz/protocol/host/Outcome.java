@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET .../questions/{question}/outcome}: a ruling with its judgements applied.
  *
  * @param lateWinners the late answers that beat {@code winner}
+ * @param judgementsMayBeMissing whether the room was open in a restored backup, after which it may have had further judgements
  */
 public record Outcome(
         String roomId,
@@ -25,4 +26,35 @@ public record Outcome(
         List<Judgement> judgements,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<LateAnswer> lateWinners) {}
+        List<LateAnswer> lateWinners,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing) {
+    public Outcome(
+            String roomId,
+            int question,
+            String digest,
+            String closeReason,
+            int rankedCount,
+            boolean voided,
+            @Nullable String winner,
+            List<String> winnerFlags,
+            boolean winnerVerified,
+            @Nullable RankingEntry winnerEntry,
+            List<Judgement> judgements,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<LateAnswer> lateWinners) {
+        this(
+                roomId,
+                question,
+                digest,
+                closeReason,
+                rankedCount,
+                voided,
+                winner,
+                winnerFlags,
+                winnerVerified,
+                winnerEntry,
+                judgements,
+                lateWinners,
+                false);
+    }
+}

@@ -1,5 +1,6 @@
 package io.fairbuzz.protocol.signing;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fairbuzz.protocol.host.Judgement;
 import io.fairbuzz.protocol.host.QuestionBody;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param digest the ruling's, which covers its whole ranking
  * @param body null if release 0.1.0 ruled the question
  * @param winner the winner after {@code judgements}
+ * @param judgementsMayBeMissing as in {@link io.fairbuzz.protocol.host.Outcome}
  */
 public record Certificate(
         String roomId,
@@ -19,4 +21,16 @@ public record Certificate(
         @Nullable QuestionBody body,
         List<Judgement> judgements,
         boolean voided,
-        @Nullable String winner) {}
+        @Nullable String winner,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing) {
+    public Certificate(
+            String roomId,
+            int question,
+            String digest,
+            @Nullable QuestionBody body,
+            List<Judgement> judgements,
+            boolean voided,
+            @Nullable String winner) {
+        this(roomId, question, digest, body, judgements, voided, winner, false);
+    }
+}

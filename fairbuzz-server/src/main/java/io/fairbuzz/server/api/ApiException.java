@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
 
 /** A rejected request. It is an expected outcome, so it has no stack trace. */
 final class ApiException extends RuntimeException {
@@ -16,6 +17,7 @@ final class ApiException extends RuntimeException {
     private final ErrorCode code;
     private final String detail;
     private final transient HttpHeaders headers = new DefaultHttpHeaders();
+    private @Nullable String resumeCursor;
 
     ApiException(ErrorCode code, String detail) {
         super(detail, null, false, false);
@@ -40,9 +42,24 @@ final class ApiException extends RuntimeException {
         return this;
     }
 
+    ApiException withResumeCursor(long cursor) {
+        resumeCursor = Long.toString(cursor);
+        return this;
+    }
+
+    ErrorCode getCode() {
+        return code;
+    }
+
     Problem toProblem() {
         HttpResponseStatus status = code.getStatus();
-        return new Problem("about:blank", status.reasonPhrase(), status.code(), Responses.getPublicName(code), detail);
+        return new Problem(
+                "about:blank",
+                status.reasonPhrase(),
+                status.code(),
+                Responses.getPublicName(code),
+                detail,
+                resumeCursor);
     }
 
     FullHttpResponse toResponse() {
@@ -51,7 +68,8 @@ final class ApiException extends RuntimeException {
         response.headers().add(headers);
         switch (code) {
             case UNAUTHORIZED -> response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-            case OVERLOADED, UNAVAILABLE -> response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
+            case OVERLOADED, RESTORE_INCOMPLETE, UNAVAILABLE ->
+                response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
             default -> {}
         }
         return response;

@@ -1,37 +1,56 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.BackupPage;
+import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.RestoreGate;
+import io.fairbuzz.protocol.cluster.BackupCheckpoint;
+import io.fairbuzz.protocol.cluster.ImportProgress;
 import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.cluster.ClusterView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
-/** Exports a shard's rooms and rulings page by page, and imports such pages into a read-only shard. */
+/** Exports a checkpoint of a shard page by page, and imports such pages into a restored shard. */
 final class BackupRoutes {
-    private static final String PATH = "/v1/cluster/shards/{shard}/backup";
-
+    private static final String SHARD_PATH = "/v1/cluster/shards/{shard}";
     private static final Pattern HEX_KEY = Pattern.compile("([0-9a-f]{2}){0,256}");
+    private static final Pattern BACKUP_ID = Pattern.compile("[0-9a-f]{1,64}");
+    private static final String COMMAND_ADVICE = "; use the `fairbuzz` command of release 0.3.0 or later";
 
     private final ShardCalls shards;
+    private final RestoredShards restoredShards;
+    private final ClusterView cluster;
 
-    BackupRoutes(ShardCalls shards) {
+    BackupRoutes(ShardCalls shards, RestoredShards restoredShards, ClusterView cluster) {
         this.shards = shards;
+        this.restoredShards = restoredShards;
+        this.cluster = cluster;
     }
 
     List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.GET, PATH, Access.READ, this::exportPage),
-                new Route(HttpMethod.POST, PATH, Access.WRITE, this::importPage));
+                new Route(HttpMethod.POST, SHARD_PATH + "/checkpoints", Access.READ, this::createCheckpoint),
+                new Route(HttpMethod.GET, SHARD_PATH + "/backup", Access.READ, this::exportPage),
+                new Route(HttpMethod.POST, SHARD_PATH + "/backup", Access.WRITE, this::importPage));
+    }
+
+    private CompletableFuture<FullHttpResponse> createCheckpoint(ApiRequest request) {
+        requireUpgradedCluster();
+        return shards.callShard(parseShard(request), new HostRequest.CreateCheckpoint())
+                .thenApply(reply -> Responses.createJson(
+                        HttpResponseStatus.CREATED,
+                        new BackupCheckpoint(((HostReply.CheckpointCreated) reply).checkpointId())));
     }
 
     private CompletableFuture<FullHttpResponse> exportPage(ApiRequest request) {
@@ -39,23 +58,77 @@ final class BackupRoutes {
         if (!HEX_KEY.matcher(afterKey).matches()) {
             throw ApiException.createFieldError("after", "the last key of the previous page, in hex", afterKey);
         }
-        return shards.callShard(parseShard(request), new HostRequest.ExportValues(afterKey))
-                .thenApply(reply -> Responses.createResponse(
-                        HttpResponseStatus.OK,
-                        HttpHeaderValues.APPLICATION_OCTET_STREAM,
-                        new BackupPage(((HostReply.Values) reply).values()).encode()));
+        long checkpointId = request.getQueryInteger("checkpoint_id", -1, 0, HostReply.CheckpointCreated.MAX_ID);
+        if (checkpointId < 0 && cluster.getProtocolVersion() >= RestoreGate.PROTOCOL_VERSION) {
+            throw new ApiException(ErrorCode.INVALID_FIELD, "checkpoint_id is required" + COMMAND_ADVICE);
+        }
+        CompletableFuture<HostReply> page = checkpointId < 0
+                ? shards.callShard(parseShard(request), new HostRequest.ExportValues(afterKey))
+                : readCheckpoint(parseShard(request), new HostRequest.ExportCheckpoint(checkpointId, afterKey));
+        int formatVersion = checkpointId < 0 ? 2 : Archive.FORMAT_VERSION;
+        return page.thenApply(reply -> Responses.createResponse(
+                HttpResponseStatus.OK,
+                HttpHeaderValues.APPLICATION_OCTET_STREAM,
+                new BackupPage(formatVersion, ((HostReply.Values) reply).values()).encode()));
+    }
+
+    private CompletableFuture<HostReply> readCheckpoint(int shard, HostRequest.ExportCheckpoint export) {
+        return shards.callShard(shard, export)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        RequestDispatcher.unwrapFailure(failure) instanceof ApiException refusal
+                                        && refusal.getCode() == ErrorCode.UNAVAILABLE
+                                ? new ApiException(
+                                        ErrorCode.CHECKPOINT_LOST,
+                                        "no reachable replica of shard=" + shard + " holds checkpoint_id="
+                                                + export.checkpointId())
+                                : failure));
     }
 
     private CompletableFuture<FullHttpResponse> importPage(ApiRequest request) {
-        List<StoredValue> values;
+        requireUpgradedCluster();
+        int shard = parseShard(request);
+        String backupId = request.findQueryParameter("backup_id");
+        int index = (int) request.getQueryInteger("index", 0, 0, Integer.MAX_VALUE - 1);
+        boolean isLast = request.getQueryInteger("last", 0, 0, 1) == 1;
+        if (backupId == null || !BACKUP_ID.matcher(backupId).matches()) {
+            throw new ApiException(ErrorCode.INVALID_FIELD, "backup_id must be 1 to 64 hex digits" + COMMAND_ADVICE);
+        }
+        List<StoredValue> values = decodePage(request.body());
+        if (!cluster.isReadOnly(shard)) {
+            throw new ApiException(ErrorCode.IMPORT_REFUSED, "shard=" + shard + " was not created with --for-backup");
+        }
+        return restoredShards.importPage(shard, backupId, index, isLast, values).thenApply(progress -> {
+            if (progress.phase() != RestoreProgress.Phase.EMPTY
+                    && !progress.backupId().equals(backupId)) {
+                throw new ApiException(
+                        ErrorCode.IMPORT_REFUSED,
+                        "shard=" + shard + " holds another backup; restore this one into a new cluster");
+            }
+            if (index >= progress.pageCount()) {
+                throw new ApiException(
+                        ErrorCode.IMPORT_REFUSED,
+                        "shard=" + shard + " has imported " + progress.pageCount()
+                                + " pages, and does not expect index=" + index);
+            }
+            return Responses.createJson(
+                    HttpResponseStatus.OK,
+                    new ImportProgress(progress.pageCount(), progress.phase() == RestoreProgress.Phase.FINISHED));
+        });
+    }
+
+    private static List<StoredValue> decodePage(byte[] body) {
         try {
-            values = BackupPage.decode(request.body()).values();
+            return BackupPage.decode(body).values();
         } catch (MalformedDataException exception) {
             throw new ApiException(
                     ErrorCode.INVALID_FIELD, "the body must be a backup page: " + exception.getMessage());
         }
-        return shards.callShard(parseShard(request), new HostRequest.ImportValues(values))
-                .thenApply(_ -> Responses.createJson(HttpResponseStatus.OK, Map.of("value_count", values.size())));
+    }
+
+    private void requireUpgradedCluster() {
+        if (cluster.getProtocolVersion() < RestoreGate.PROTOCOL_VERSION) {
+            throw new ApiException(ErrorCode.UNAVAILABLE, "this request requires release 0.3.0 or later on every node");
+        }
     }
 
     private static int parseShard(ApiRequest request) {

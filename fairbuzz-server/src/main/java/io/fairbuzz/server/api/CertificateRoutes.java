@@ -64,7 +64,8 @@ final class CertificateRoutes {
                 question.body(),
                 outcome.judgements(),
                 outcome.voided(),
-                outcome.winner());
+                outcome.winner(),
+                outcome.judgementsMayBeMissing());
         return Responses.createJson(
                 HttpResponseStatus.OK, security.getCertificateSigner().signCertificate(certificate));
     }

@@ -24,6 +24,8 @@ enum ErrorCode {
     QUESTION_OPEN(409),
     TOO_MANY_JUDGEMENTS(409),
     DRAIN_REFUSED(409),
+    CHECKPOINT_LOST(409),
+    IMPORT_REFUSED(409),
     STALE_FENCING_TOKEN(409),
     ROOM_DELETED(410),
     /** Neither 404, which would deny that the ruling was made, nor 503, which would invite endless retries. */
@@ -31,6 +33,7 @@ enum ErrorCode {
     TOO_LARGE(413),
     OVERLOADED(429),
     INTERNAL_ERROR(500),
+    RESTORE_INCOMPLETE(503),
     UNAVAILABLE(503);
 
     private final int statusCode;

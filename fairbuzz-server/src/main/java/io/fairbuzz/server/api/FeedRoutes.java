@@ -2,6 +2,7 @@ package io.fairbuzz.server.api;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
@@ -105,10 +106,17 @@ final class FeedRoutes {
         FeedItem item = event.item();
         String type = Responses.getPublicName(item.type());
         RulingHeader header = event.ruling();
+        // Only a room that was open in the backup can be judged or closed after its restore.
+        boolean followsRestore = event.position() > FeedGap.MIN_RESUME_POSITION;
         if (header == null) {
             return item.question() == 0
-                    ? FeedEvent.withoutOutcome(event.position(), type, item.roomId(), null)
-                    : FeedEvent.withoutOutcome(event.position(), "erased", item.roomId(), item.question());
+                    ? FeedEvent.withoutOutcome(
+                            event.position(),
+                            type,
+                            item.roomId(),
+                            null,
+                            followsRestore && item.type() == FeedItem.Type.ROOM_CLOSED)
+                    : FeedEvent.withoutOutcome(event.position(), "erased", item.roomId(), item.question(), false);
         }
         String digest = header.summary().digest();
         if (event.lateWinner() != null) {
@@ -136,6 +144,7 @@ final class FeedRoutes {
                         ? null
                         : QuestionDocuments.describeJudgement(
                                 item.roomId(), item.question(), digest, event.judgement()),
-                null);
+                null,
+                followsRestore);
     }
 }

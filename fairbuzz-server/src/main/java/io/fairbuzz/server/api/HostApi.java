@@ -80,16 +80,19 @@ public final class HostApi implements AutoCloseable {
         ShardCalls shards = new ShardCalls(
                 new SchedulingShardClient(shardClient, bulkScheduler, questionScheduler), cluster, admin);
         routes.addAll(new QuestionRoutes(shards, workers).getRoutes());
+        RestoredShards restoredShards = new RestoredShards(shards, cluster, workers);
         RoomPlacer placer = new RoomPlacer(cluster, admin, workers);
-        routes.addAll(new RoomRoutes(shards, cluster, placer, defaultRetentionSeconds, workers).getRoutes());
+        routes.addAll(
+                new RoomRoutes(shards, restoredShards, cluster, placer, defaultRetentionSeconds, workers).getRoutes());
         routes.addAll(new PlayerRoutes(shards, cluster, placer, security, workers).getRoutes());
         routes.addAll(new JudgementRoutes(shards, workers).getRoutes());
         routes.addAll(new CertificateRoutes(shards, security, workers).getRoutes());
         routes.addAll(new BulkOpeningRoutes(shards, workers).getRoutes());
         routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
-        routes.addAll(
-                new OperatorRoutes(transport.getLocalNodeId(), cluster, admin, registry, isReady, workers).getRoutes());
-        routes.addAll(new BackupRoutes(shards).getRoutes());
+        routes.addAll(new OperatorRoutes(
+                        transport.getLocalNodeId(), cluster, admin, restoredShards, registry, isReady, workers)
+                .getRoutes());
+        routes.addAll(new BackupRoutes(shards, restoredShards, cluster).getRoutes());
         routes.addAll(new PageRoutes(workers).getRoutes());
         Gauge.builder("fairbuzz.ready", () -> isReady.getAsBoolean() ? 1 : 0)
                 .description("1 if the node is ready, else 0")

@@ -81,7 +81,7 @@ final class JudgementRoutes {
                                 throw ShardCalls.createRoomError(HostReply.Reason.QUESTION_OPEN, roomId);
                             }
                             return Responses.createJson(
-                                    HttpResponseStatus.OK, QuestionDocuments.describeOutcome(question.ruling()));
+                                    HttpResponseStatus.OK, QuestionDocuments.describeOutcome(question));
                         },
                         workers);
     }

@@ -3,6 +3,7 @@ package io.fairbuzz.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.cluster.ClusterAdmin;
 import io.fairbuzz.server.cluster.ClusterView;
@@ -29,6 +30,7 @@ final class OperatorRoutes {
 
     private final String nodeId;
     private final ClusterAdmin admin;
+    private final RestoredShards restoredShards;
     private final FencedWrites drainWrites;
     private final PrometheusMeterRegistry registry;
     private final BooleanSupplier isReady;
@@ -38,11 +40,13 @@ final class OperatorRoutes {
             String nodeId,
             ClusterView cluster,
             ClusterAdmin admin,
+            RestoredShards restoredShards,
             PrometheusMeterRegistry registry,
             BooleanSupplier isReady,
             Executor workers) {
         this.nodeId = nodeId;
         this.admin = admin;
+        this.restoredShards = restoredShards;
         this.drainWrites = new FencedWrites(cluster, admin::getFencingToken);
         this.registry = registry;
         this.isReady = isReady;
@@ -75,6 +79,7 @@ final class OperatorRoutes {
 
     private CompletableFuture<FullHttpResponse> getClusterStatus() {
         return admin.getStatus()
+                .thenCombine(restoredShards.listRisks(), ClusterStatus::withAddedRisks)
                 .thenApplyAsync(
                         status -> Responses.createResponse(
                                 HttpResponseStatus.OK,

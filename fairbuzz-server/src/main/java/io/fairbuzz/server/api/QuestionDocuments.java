@@ -36,14 +36,7 @@ final class QuestionDocuments {
         QuestionProgress progress = question.progress();
         if (progress == null) {
             return new QuestionState(
-                    roomId,
-                    question.question(),
-                    false,
-                    body,
-                    null,
-                    null,
-                    null,
-                    describeOutcome(requireNonNull(question.ruling())));
+                    roomId, question.question(), false, body, null, null, null, describeOutcome(question));
         }
         Long ageMillis = progress.ageMicros() == Durations.UNKNOWN ? null : Durations.toMillis(progress.ageMicros());
         return new QuestionState(
@@ -72,7 +65,8 @@ final class QuestionDocuments {
                 settings.excludedPlayers().isEmpty() ? null : settings.excludedPlayers());
     }
 
-    static Outcome describeOutcome(JudgedRuling ruling) {
+    static Outcome describeOutcome(ListedQuestion question) {
+        JudgedRuling ruling = requireNonNull(question.ruling());
         RulingSummary summary = ruling.header().summary();
         QuestionOutcome outcome = ruling.outcome();
         var winner = outcome.winner();
@@ -101,7 +95,8 @@ final class QuestionDocuments {
                         .toList(),
                 ruling.lateWinners().stream()
                         .map(QuestionDocuments::describeLateWinner)
-                        .toList());
+                        .toList(),
+                question.judgementsMayBeMissing());
     }
 
     static LateAnswer describeLateWinner(LateWinner winner) {

@@ -35,6 +35,7 @@ import java.util.concurrent.Executor;
 final class RoomRoutes {
 
     private final ShardCalls shards;
+    private final RestoredShards restoredShards;
     private final ClusterView cluster;
     private final RoomPlacer placer;
     private final EndpointSelector endpoints;
@@ -42,8 +43,14 @@ final class RoomRoutes {
     private final Executor workers;
 
     RoomRoutes(
-            ShardCalls shards, ClusterView cluster, RoomPlacer placer, int defaultRetentionSeconds, Executor workers) {
+            ShardCalls shards,
+            RestoredShards restoredShards,
+            ClusterView cluster,
+            RoomPlacer placer,
+            int defaultRetentionSeconds,
+            Executor workers) {
         this.shards = shards;
+        this.restoredShards = restoredShards;
         this.cluster = cluster;
         this.placer = placer;
         this.endpoints = new EndpointSelector(cluster);
@@ -73,16 +80,20 @@ final class RoomRoutes {
                                 reply -> describeCreation(roomId, key != null && ((HostReply.Created) reply).retry())));
     }
 
-    /** Returns the room that {@code key} names. All keys are in the first writable shard, which stays the first as the cluster grows. */
+    /** Returns the room that {@code key} names. Unless a restored backup holds it, a key is in the first writable shard, which stays the first as the cluster grows. */
     private CompletableFuture<String> claimRoomId(String key, RoomClaim claim) {
         int shard = cluster.getShardIds().stream()
                 .filter(id -> !cluster.isReadOnly(id))
                 .findFirst()
                 .orElseThrow();
-        return shards.callShard(
-                        shard, new HostRequest.ClaimRoomId(HexFormat.of().formatHex(Sha256.hashText(key)), claim))
-                .thenApply(reply -> {
-                    RoomClaim firstClaim = ((HostReply.Claimed) reply).claim();
+        String keyHash = HexFormat.of().formatHex(Sha256.hashText(key));
+        return restoredShards
+                .findClaim(keyHash)
+                .thenCompose(restoredClaim -> restoredClaim
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> shards.callShard(shard, new HostRequest.ClaimRoomId(keyHash, claim))
+                                .thenApply(reply -> ((HostReply.Claimed) reply).claim())))
+                .thenApply(firstClaim -> {
                     if (!firstClaim.roomId().equals(claim.roomId())) {
                         placer.releaseRoom(claim.roomId());
                     }

@@ -50,7 +50,7 @@ final class SchedulingShardClient implements ShardClient {
             case HostRequest.ListPlayers list -> scheduleRead(shard, list.roomId(), list.limit(), send, cancellation);
             case HostRequest.ListRooms list ->
                 scheduleRead(shard, Integer.toString(shard), list.limit(), send, cancellation);
-            case HostRequest.ExportValues _ ->
+            case HostRequest.ExportValues _, HostRequest.ExportCheckpoint _ ->
                 scheduleRead(shard, Integer.toString(shard), BACKUP_PAGE_WEIGHT, send, cancellation);
             // The bulk work is the signing, which follows the reply.
             case HostRequest.ReserveTokens tokens

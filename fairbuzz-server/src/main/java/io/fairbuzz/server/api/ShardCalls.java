@@ -114,6 +114,9 @@ final class ShardCalls {
             if (reply instanceof HostReply.Failure(HostReply.Reason reason)) {
                 throw createError(reason, subject);
             }
+            if (reply instanceof HostReply.CursorNotInBackup(long resumeCursor)) {
+                throw createError(HostReply.Reason.NOT_IN_BACKUP, subject).withResumeCursor(resumeCursor);
+            }
             return reply;
         });
     }
@@ -148,7 +151,14 @@ final class ShardCalls {
                         ErrorCode.INVALID_FIELD,
                         "after must be a cursor returned by " + subject + ", but is past its end");
             case READ_ONLY ->
-                new ApiException(ErrorCode.ROOM_READ_ONLY, subject + " was restored from a backup and is read-only");
+                new ApiException(
+                        ErrorCode.ROOM_READ_ONLY,
+                        subject + " was restored from a backup, and can only be read, judged, closed and deleted");
+            case RESTORE_INCOMPLETE ->
+                new ApiException(
+                        ErrorCode.RESTORE_INCOMPLETE,
+                        "the restore of " + subject
+                                + " has not finished; retry once `fairbuzz restore` has run to its end");
             case NOT_IN_BACKUP ->
                 new ApiException(
                         ErrorCode.NOT_IN_BACKUP,

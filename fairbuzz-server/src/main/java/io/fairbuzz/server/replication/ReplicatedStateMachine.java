@@ -3,6 +3,7 @@ package io.fairbuzz.server.replication;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consumes a replicated log. Methods are called one at a time, not always on the same thread. An exception halts the
@@ -17,6 +18,16 @@ public interface ReplicatedStateMachine {
      * far. Replicas compare it, together with a digest of those entries.
      */
     default CompletableFuture<Long> readStateDigest() {
+        return CompletableFuture.completedFuture(0L);
+    }
+
+    /** For the leader. Names the part of the stored state that the replicas compare next, or returns null. Must not block. */
+    default byte @Nullable [] findNextStoreRange() {
+        return null;
+    }
+
+    /** Like {@link #readStateDigest}, for a {@code range} that the leader's {@link #findNextStoreRange} returned. */
+    default CompletableFuture<Long> readStoreDigest(byte[] range) {
         return CompletableFuture.completedFuture(0L);
     }
 

@@ -91,7 +91,7 @@ final class RunningDigest {
         }
     }
 
-    private static long mixValue(long hash, long value) {
+    static long mixValue(long hash, long value) {
         return (Long.rotateLeft(hash, 27) ^ value) * MULTIPLIER;
     }
 }

@@ -10,6 +10,8 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.recovery.Stage;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -29,6 +31,9 @@ final class StateMachineDriver extends StateMachineAdapter {
 
     /** Makes every replica record its {@link RunningDigest} at the same index. */
     private static final byte[] CHECKPOINT_ENTRY = {0};
+
+    /** Starts a checkpoint entry of protocol version 3, whose remaining bytes name a range of the store. */
+    private static final byte[] STORE_CHECKPOINT_PREFIX = {0, 1};
 
     private final RaftNode node;
     private final ReplicatedStateMachine stateMachine;
@@ -91,7 +96,7 @@ final class StateMachineDriver extends StateMachineAdapter {
                 digest.addEntry(entries.getIndex(), data);
                 scheduleCheckpoint();
             } else if (data.length > 0) {
-                runOrHalt("record a checkpoint", () -> recordCheckpoint(entries.getIndex()));
+                runOrHalt("record a checkpoint", () -> recordCheckpoint(entries.getIndex(), data));
             }
             if (entries.done() != null) {
                 entries.done().run(Status.OK());
@@ -108,23 +113,48 @@ final class StateMachineDriver extends StateMachineAdapter {
     }
 
     static boolean isInternalEntry(byte[] data) {
-        return data.length == 0 || Arrays.equals(data, CHECKPOINT_ENTRY);
+        return data.length == 0
+                || Arrays.equals(data, CHECKPOINT_ENTRY)
+                || Arrays.equals(
+                        data,
+                        0,
+                        Math.min(data.length, STORE_CHECKPOINT_PREFIX.length),
+                        STORE_CHECKPOINT_PREFIX,
+                        0,
+                        STORE_CHECKPOINT_PREFIX.length);
     }
 
     private void scheduleCheckpoint() {
         Leadership current = leadership;
         if (current != null && !checkpointScheduled) {
             checkpointScheduled = true;
+            byte[] range = stateMachine.findNextStoreRange();
+            byte[] entry = range == null
+                    ? CHECKPOINT_ENTRY
+                    : new BinaryWriter()
+                            .appendBytes(STORE_CHECKPOINT_PREFIX)
+                            .appendBytes(range)
+                            .toByteArray();
             RaftTimers.SCHEDULER.schedule(
-                    () -> replicaExecutor.execute(() -> current.appendEntry(CHECKPOINT_ENTRY)),
+                    () -> replicaExecutor.execute(() -> current.appendEntry(entry)),
                     context.options().getCheckpointDelayMillis(),
                     TimeUnit.MILLISECONDS);
         }
     }
 
-    private void recordCheckpoint(long index) {
+    private void recordCheckpoint(long index, byte[] entry) {
         checkpointScheduled = false;
-        digest.addCheckpoint(index, stateMachine.readStateDigest()).thenRun(divergenceDetector::scheduleComparison);
+        CompletableFuture<Long> stateDigest = stateMachine.readStateDigest();
+        if (entry.length >= STORE_CHECKPOINT_PREFIX.length) {
+            // A replica that replays its log records no such checkpoint, which would slow its start.
+            stateDigest = recovery.getStage() != Stage.RECOVERED
+                    ? new CompletableFuture<>()
+                    : stateDigest.thenCombine(
+                            stateMachine.readStoreDigest(
+                                    Arrays.copyOfRange(entry, STORE_CHECKPOINT_PREFIX.length, entry.length)),
+                            RunningDigest::mixValue);
+        }
+        digest.addCheckpoint(index, stateDigest).thenRun(divergenceDetector::scheduleComparison);
     }
 
     private static byte[] convertToArray(@Nullable ByteBuffer buffer) {

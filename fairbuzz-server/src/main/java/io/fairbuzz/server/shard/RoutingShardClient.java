@@ -97,7 +97,8 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
                     HostRequest.GetQuestion _,
                     HostRequest.ListAnswers _,
                     HostRequest.ExportValues _,
-                    HostRequest.ImportValues _ -> MessageType.HOST_READ;
+                    HostRequest.ExportCheckpoint _,
+                    HostRequest.ImportPage _ -> MessageType.HOST_READ;
             default -> MessageType.HOST_REQUEST;
         };
         byte[] payload = new BinaryWriter()

@@ -93,7 +93,7 @@ class HostApiTest {
                     server.security.issuePlayerToken(ROOM_ID, "p", Duration.ofHours(1)))) {
                 assertProblem(server.callWithKey(key, method, path, ""), 401, "unauthorized");
             }
-            if (!method.equals("GET") && !path.equals("/v1/qr-codes")) {
+            if (!method.equals("GET") && !path.equals("/v1/qr-codes") && !path.endsWith("/checkpoints")) {
                 assertProblem(
                         server.callWithKey(server.keys.readOnlyApiKeys().getFirst(), method, path, "{}"),
                         403,

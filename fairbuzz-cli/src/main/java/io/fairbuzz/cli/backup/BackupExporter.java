@@ -1,0 +1,91 @@
+package io.fairbuzz.cli.backup;
+
+import io.fairbuzz.cli.cluster.AdminClient;
+import io.fairbuzz.client.host.HostApiException;
+import io.fairbuzz.core.archive.BackupPage;
+import io.fairbuzz.core.archive.StoredValue;
+import io.fairbuzz.core.host.RestoreGate;
+import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.protocol.files.DurableFiles;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Saves a running cluster to a {@link BackupFile}. */
+final class BackupExporter {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    private final AdminClient client;
+
+    BackupExporter(AdminClient client) {
+        this.client = client;
+    }
+
+    /**
+     * Saves everything that was committed before this call, and returns the number of shards. {@code file} appears only once it is
+     * complete and durable. The backup starts over if the node that exports a shard fails.
+     */
+    int saveCluster(Path file) throws IOException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return writeFile(file);
+            } catch (IOException exception) {
+                if (attempt == MAX_ATTEMPT_COUNT
+                        || !(exception.getCause() instanceof HostApiException refusal
+                                && refusal.getProblem().code().equals("checkpoint_lost"))) {
+                    throw exception;
+                }
+                System.err.println("fairbuzz: restarting the backup: " + exception.getMessage());
+            }
+        }
+    }
+
+    private int writeFile(Path file) throws IOException, InterruptedException {
+        ClusterStatus status = client.waitForCurrentStatus();
+        if (status.shards().isEmpty()) {
+            throw new IOException("the cluster has no shards yet");
+        }
+        // While a node of release 0.2.0 is a member, the backup has the format which that release restores.
+        boolean usesCheckpoints = status.protocolVersion() >= RestoreGate.PROTOCOL_VERSION;
+        BackupFile.Index index = new BackupFile.Index(
+                usesCheckpoints ? BackupFile.FORMAT_VERSION : 1,
+                new TreeMap<>(),
+                usesCheckpoints ? client.listSigningKeyIds().getFirst() : null);
+        DurableFiles.createFile(file, partialFile -> {
+            try (ZipOutputStream zip =
+                    new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
+                zip.setLevel(1);
+                // An idempotency key is stored before its room, in the same or a lower shard, so descending order saves
+                // each room's key.
+                for (ClusterStatus.ShardStatus shard : status.shards().reversed()) {
+                    Long checkpointId = usesCheckpoints ? client.createCheckpoint(shard.shard()) : null;
+                    index.pageCounts().put(shard.shard(), saveShard(shard.shard(), checkpointId, zip));
+                }
+                zip.putNextEntry(new ZipEntry(BackupFile.INDEX_ENTRY));
+                zip.write(ClusterJson.encodeValue(index));
+            }
+        });
+        return status.shards().size();
+    }
+
+    private int saveShard(int shard, @Nullable Long checkpointId, ZipOutputStream zip) throws IOException {
+        byte[] afterKey = new byte[0];
+        for (int page = 0; ; page++) {
+            byte[] bytes = client.exportPage(shard, checkpointId, afterKey);
+            List<StoredValue> values = BackupPage.decode(bytes).values();
+            if (values.isEmpty()) {
+                return page;
+            }
+            zip.putNextEntry(new ZipEntry(BackupFile.getEntryName(shard, page)));
+            zip.write(bytes);
+            afterKey = values.getLast().key();
+        }
+    }
+}

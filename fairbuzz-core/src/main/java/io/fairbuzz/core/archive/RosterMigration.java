@@ -1,0 +1,89 @@
+package io.fairbuzz.core.archive;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+
+/**
+ * Makes the rosters of a shard's replicas equal, once. Release 0.1.0 stored no roster, so after an upgrade a replica knows of a player
+ * only if the join follows its own snapshot. The primary logs its entries in pages, and each replica adopts who has joined.
+ */
+public final class RosterMigration {
+    private static final int MAX_PAGE_BYTES = 16 * 1024;
+
+    private final KeyValueStore store;
+    private final RoomStore rooms;
+    private final RosterStore roster;
+
+    RosterMigration(KeyValueStore store, RoomStore rooms, RosterStore roster) {
+        this.store = store;
+        this.rooms = rooms;
+        this.roster = roster;
+    }
+
+    /** Adds the players whom a store of format 1 knows only from their departure. */
+    public void addDepartedPlayers() {
+        List<StoredValue> page = readValues(ArchiveKeys.DEPARTURES, MAX_PAGE_BYTES);
+        while (!page.isEmpty()) {
+            page.forEach(stored -> roster.markJoined(
+                    ArchiveKeys.parseRoomId(stored.key()), ArchiveKeys.parseDepartedPlayerId(stored.key())));
+            page = readValues(ArchiveKeys.DEPARTURES.startAfter(page.getLast().key()), MAX_PAGE_BYTES);
+        }
+    }
+
+    /** For any thread. */
+    public boolean isFinished() {
+        return Arrays.equals(readRemainingRange().start(), ArchiveKeys.PLAYERS.end());
+    }
+
+    /** For the primary. An empty page is the last. */
+    public List<StoredValue> readNextPage() {
+        return readValues(readRemainingRange(), MAX_PAGE_BYTES);
+    }
+
+    /** Keeps the bans, invitations and seats that were committed since {@code page} was read. {@code hasSeat} takes a room ID and a player ID. */
+    public void applyPage(List<StoredValue> page, BiPredicate<String, String> hasSeat) {
+        KeyRange remaining = readRemainingRange();
+        KeyRange range = page.isEmpty()
+                ? remaining
+                : new KeyRange(
+                        remaining.start(),
+                        remaining.startAfter(page.getLast().key()).start());
+        Map<byte[], RosterEntry> entries = new TreeMap<>(Arrays::compareUnsigned);
+        for (StoredValue local : readValues(range, Integer.MAX_VALUE)) {
+            RosterEntry entry = RosterEntry.read(new BinaryReader(local.value()));
+            if (entry.hasJoined()) {
+                entries.put(local.key(), entry);
+            }
+        }
+        for (StoredValue stored : page) {
+            String roomId = ArchiveKeys.parseRoomId(stored.key());
+            RosterEntry entry = RosterEntry.read(new BinaryReader(stored.value()));
+            boolean hasJoinedLocally = entries.remove(stored.key()) != null;
+            if (entry.hasJoined() != hasJoinedLocally && range.contains(stored.key()) && !rooms.isDeleted(roomId)) {
+                roster.setJoined(roomId, entry.playerId(), entry.hasJoined() || hasSeat.test(roomId, entry.playerId()));
+            }
+        }
+        // The primary does not know these players.
+        entries.forEach((key, entry) -> {
+            String roomId = ArchiveKeys.parseRoomId(key);
+            if (!hasSeat.test(roomId, entry.playerId())) {
+                roster.setJoined(roomId, entry.playerId(), false);
+                roster.removePlayer(roomId, entry.playerId());
+            }
+        });
+        store.put(ArchiveKeys.createRosterMigrationKey(), range.end());
+    }
+
+    private KeyRange readRemainingRange() {
+        byte[] start = store.get(ArchiveKeys.createRosterMigrationKey());
+        return start == null ? ArchiveKeys.PLAYERS : new KeyRange(start, ArchiveKeys.PLAYERS.end());
+    }
+
+    private List<StoredValue> readValues(KeyRange range, int maxBytes) {
+        return new BackupTransfer(store, rooms).readValues(range, maxBytes, stored -> stored);
+    }
+}

@@ -1,0 +1,54 @@
+package io.fairbuzz.core.archive;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.MalformedDataException;
+import io.fairbuzz.core.codec.Sha256;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checksum of a bounded run of a shard's stored values. It is equal on all replicas at one log index.
+ *
+ * @param nextAfterKey where the next run starts; empty at the end of the store
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record StoreDigest(long checksum, byte[] nextAfterKey) {
+    private static final int MAX_RUN_BYTES = 64 * 1024;
+
+    /** Omits the data of deleted rooms, which each replica erases in its own time. */
+    public static StoreDigest compute(KeyValueStore store, byte[] afterKey) {
+        Archive archive = new Archive(store);
+        List<StoredValue> values = new BackupTransfer(store, archive.getRooms())
+                .readValues(
+                        ArchiveKeys.EXPORTED.startAfter(afterKey),
+                        MAX_RUN_BYTES,
+                        stored -> normalizeValue(archive, stored));
+        byte[] hash = Sha256.createDigest()
+                .digest(new BinaryWriter().writeList(values).toByteArray());
+        return new StoreDigest(
+                ByteBuffer.wrap(hash).getLong(),
+                values.isEmpty() ? new byte[0] : values.getLast().key());
+    }
+
+    /** Removes what depends on whether a replica has a write of release 0.1.0 from that release's snapshot or from its log. */
+    private static @Nullable StoredValue normalizeValue(Archive archive, StoredValue stored) {
+        byte[] key = stored.key();
+        BinaryReader reader = new BinaryReader(stored.value());
+        try {
+            if (ArchiveKeys.ROOMS.contains(key)) {
+                return new StoredValue(key, RoomHeader.read(reader).encode());
+            }
+            if (ArchiveKeys.parseFeedPosition(key) > 0) {
+                return new StoredValue(key, FeedItem.read(reader).encode());
+            }
+            RulingHeader ruling = ArchiveKeys.QUESTION_BODIES.contains(key)
+                    ? archive.findRuling(ArchiveKeys.parseRoomId(key), ArchiveKeys.parseQuestion(key))
+                    : null;
+            return ruling != null && ruling.summary().closeReason() == null ? null : stored;
+        } catch (MalformedDataException _) {
+            return stored;
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.fairbuzz.server.api;
+
+import io.fairbuzz.core.archive.RestorePage;
+import io.fairbuzz.core.archive.RestoreProgress;
+import io.fairbuzz.core.archive.RoomClaim;
+import io.fairbuzz.core.archive.StoredValue;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.RestoreGate;
+import io.fairbuzz.server.cluster.ClusterView;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** This node's knowledge of the cluster's restored shards. A cluster without any causes no request. Thread-safe. */
+final class RestoredShards {
+    private static final long POLL_INTERVAL_MILLIS = 1000;
+    /** The status must not wait for an unavailable shard, which is a risk of its own. */
+    private static final long STATUS_TIMEOUT_MILLIS = 1000;
+
+    private final ShardCalls shards;
+    private final ClusterView cluster;
+    private final Executor pollDelay;
+    /** A finished restore never changes. */
+    private final Map<Integer, HostReply.RestoreState> finishedStates = new ConcurrentHashMap<>();
+
+    /** Polls until every restore has finished, or {@code workers} discards its tasks. */
+    RestoredShards(ShardCalls shards, ClusterView cluster, Executor workers) {
+        this.shards = shards;
+        this.cluster = cluster;
+        this.pollDelay = CompletableFuture.delayedExecutor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, workers);
+        pollDelay.execute(this::pollShards);
+    }
+
+    /** Returns the progress after the page. Unless it is the page that the shard expects, it has no effect. */
+    CompletableFuture<RestoreProgress> importPage(
+            int shard, String backupId, int index, boolean isLast, List<StoredValue> values) {
+        // No shard appends an event in each microsecond, so the positions of an earlier restore are lower.
+        long minResumePosition = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        return shards.callRooms(
+                        shard,
+                        new HostRequest.ImportPage(new RestorePage(backupId, index, isLast, minResumePosition, values)))
+                .thenApply(reply -> ((HostReply.RestoreState) reply).progress());
+    }
+
+    /** Returns the claim of {@code keyHash} in the backup, or the first of several. Fails while a restore is unfinished. */
+    CompletableFuture<Optional<RoomClaim>> findClaim(String keyHash) {
+        CompletableFuture<Optional<RoomClaim>> result = CompletableFuture.completedFuture(Optional.empty());
+        for (int shard : listShardIds()) {
+            result = result.thenCombine(findClaim(shard, keyHash), (earlier, later) -> earlier.or(() -> later));
+        }
+        return result;
+    }
+
+    private CompletableFuture<Optional<RoomClaim>> findClaim(int shard, String keyHash) {
+        HostReply.RestoreState state = finishedStates.get(shard);
+        return state != null && !state.hasRoomClaims()
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : shards.callRooms(shard, new HostRequest.FindRoomClaim(keyHash))
+                        .thenApply(reply -> Optional.ofNullable(((HostReply.FoundClaim) reply).claim()));
+    }
+
+    /** Returns the sentences for the cluster's status. */
+    CompletableFuture<List<String>> listRisks() {
+        return readPhases().thenApply(phases -> {
+            phases.values().removeAll(List.of(RestoreProgress.Phase.UNRECORDED, RestoreProgress.Phase.FINISHED));
+            return phases.isEmpty()
+                    ? List.of()
+                    : List.of("The restore of shards " + phases.keySet()
+                            + " has not finished, so their rooms get 503. Run `fairbuzz restore` to its end.");
+        });
+    }
+
+    private List<Integer> listShardIds() {
+        return cluster.getProtocolVersion() < RestoreGate.PROTOCOL_VERSION
+                ? List.of()
+                : cluster.getShardIds().stream().takeWhile(cluster::isReadOnly).toList();
+    }
+
+    /** Omits the shards that do not answer. */
+    private CompletableFuture<Map<Integer, RestoreProgress.Phase>> readPhases() {
+        Map<Integer, RestoreProgress.Phase> phases = new ConcurrentHashMap<>();
+        return CompletableFuture.allOf(listShardIds().stream()
+                        .map(shard -> readState(shard)
+                                .thenAccept(state ->
+                                        phases.put(shard, state.progress().phase())))
+                        .toArray(CompletableFuture[]::new))
+                .orTimeout(STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .handle((_, _) -> new TreeMap<>(phases));
+    }
+
+    private CompletableFuture<HostReply.RestoreState> readState(int shard) {
+        HostReply.RestoreState finished = finishedStates.get(shard);
+        if (finished != null) {
+            return CompletableFuture.completedFuture(finished);
+        }
+        return shards.callRooms(shard, new HostRequest.GetRestoreState()).thenApply(reply -> {
+            HostReply.RestoreState state = (HostReply.RestoreState) reply;
+            if (state.progress().phase() == RestoreProgress.Phase.FINISHED) {
+                finishedStates.put(shard, state);
+            }
+            return state;
+        });
+    }
+
+    private void pollShards() {
+        List<Integer> shardIds = cluster.getShardIds();
+        if (shardIds.isEmpty()
+                || !shardIds.stream().filter(cluster::isReadOnly).allMatch(finishedStates::containsKey)) {
+            readPhases().thenAccept(this::finishUnrecordedRestore).whenCompleteAsync((_, _) -> pollShards(), pollDelay);
+        }
+    }
+
+    /**
+     * Records the end of a restore by release 0.2.0 or earlier. A shard without rooms in that backup looks like one that awaits its
+     * restore, so those are finished first, while another shard still shows the earlier import.
+     */
+    private void finishUnrecordedRestore(Map<Integer, RestoreProgress.Phase> phases) {
+        if (phases.size() == listShardIds().size() && phases.containsValue(RestoreProgress.Phase.UNRECORDED)) {
+            RestoreProgress.Phase duePhase = phases.containsValue(RestoreProgress.Phase.EMPTY)
+                    ? RestoreProgress.Phase.EMPTY
+                    : RestoreProgress.Phase.UNRECORDED;
+            phases.forEach((shard, phase) -> {
+                if (phase == duePhase) {
+                    importPage(shard, RestorePage.UNRECORDED_BACKUP_ID, 0, true, List.of());
+                }
+            });
+        }
+    }
+}

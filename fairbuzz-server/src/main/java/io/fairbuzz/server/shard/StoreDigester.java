@@ -1,0 +1,35 @@
+package io.fairbuzz.server.shard;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.StoreDigest;
+import io.fairbuzz.server.storage.RocksStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** Digests one run of a replica's stored values at each checkpoint entry, off the shard's thread. The runs cycle through the store. */
+final class StoreDigester {
+    private static final Executor DIGEST_THREAD = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("store-digest").daemon().factory());
+
+    /** Followers maintain it too, so that a new leader continues the cycle. */
+    private volatile byte[] nextAfterKey = new byte[0];
+
+    byte[] getNextAfterKey() {
+        return nextAfterKey;
+    }
+
+    /** For the shard's thread, which only opens a view of the store. */
+    CompletableFuture<Long> computeDigest(Archive archive, RocksStore store, byte[] afterKey) {
+        return ShardSnapshots.openView(archive, store, DIGEST_THREAD)
+                .thenApplyAsync(
+                        view -> {
+                            try (view) {
+                                StoreDigest digest = StoreDigest.compute(view, afterKey);
+                                nextAfterKey = digest.nextAfterKey();
+                                return digest.checksum();
+                            }
+                        },
+                        DIGEST_THREAD);
+    }
+}
