@@ -3,6 +3,7 @@ package io.fairbuzz.cli.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fairbuzz.cli.Main;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
@@ -32,6 +33,19 @@ class LoadCommandIT {
         assertThat(report.path("reconnections").asInt()).isPositive();
         assertThat(report.path("server_cpu_us_per_answer").asDouble()).isPositive();
         assertThat(directory).isDirectoryNotContaining("glob:**/cluster-*");
+    }
+
+    @Test
+    @Tag("slow")
+    void hostOpensInBatchesAndPollsEveryRuling() throws IOException {
+        writeWorkload(5, 120);
+        Path file = directory.resolve("workload.json");
+        ObjectNode workload = (ObjectNode) HostJson.MAPPER.readTree(file.toFile());
+        workload.putObject("host").put("batch_size", 2).put("long_poll", true);
+        Files.write(file, HostJson.encode(workload));
+        assertThat(runCommand("load")).isZero();
+        assertThat(readPassedReport(10, 240).at("/host_ruling_lag_ms/count").asInt())
+                .isEqualTo(10);
     }
 
     @Test
