@@ -17,8 +17,8 @@ import java.util.SequencedSet;
 final class MovableRooms {
     private static final long STEP_MICROS = 50_000;
 
-    /** Three round trips of a 900 ms link: the longest that a join should take. */
-    private static final long MAX_OPENING_MARGIN_MICROS = 3_000_000;
+    /** A join over a 900 ms link takes 3 s, and the new connection needs 4 s more to learn its usual round trip. */
+    private static final long MAX_OPENING_MARGIN_MICROS = 7_000_000;
 
     interface Connection {
         PlayerIdentity getIdentity();

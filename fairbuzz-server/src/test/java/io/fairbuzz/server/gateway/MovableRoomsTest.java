@@ -70,7 +70,7 @@ class MovableRoomsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 5000, 0", "true, 5000, 1", "true, 17000, 0", "true, 23000, 1"})
+    @CsvSource({"false, 5000, 0", "true, 5000, 1", "true, 13500, 0", "true, 27000, 1"})
     void movesNobodyDuringAQuestionOrAroundTheExpectedOpening(boolean ruled, int delayMillis, int expectedCount) {
         MovableRooms.Room room = new Player(roomId, 0).room;
         room.recordPrompt(1);
