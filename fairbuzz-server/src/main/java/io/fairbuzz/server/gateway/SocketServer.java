@@ -19,12 +19,14 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -46,6 +48,9 @@ final class SocketServer implements AutoCloseable {
     private final ConnectionBudget anonymousInput;
     private final Channel serverChannel;
 
+    /** Empty without TLS. Not modified once the port is bound. */
+    private final Map<EventExecutor, HandshakeQueue> handshakeQueues = new HashMap<>();
+
     /** Binds the port. {@code serviceFactory} runs once on each event loop. */
     SocketServer(
             ClientPortOptions options,
@@ -66,14 +71,28 @@ final class SocketServer implements AutoCloseable {
         admission = new ConnectionAdmission(options.maxConnectionCount(), limits, options.meterRegistry());
         anonymousInput = new ConnectionBudget("anonymous_input", limits.anonymousInputBytes(), options.meterRegistry());
         eventLoops = createEventLoops(options.eventLoopCount(), useEpoll, new RoundStages(options.meterRegistry()));
+        AcceptThrottle acceptThrottle = new AcceptThrottle();
         for (EventExecutor executor : eventLoops) {
             GatewayEventLoop loop = (GatewayEventLoop) executor;
             loop.submit(() -> loop.setService(serviceFactory.apply(loop))).syncUninterruptibly();
+            if (options.tlsContext() != null) {
+                handshakeQueues.put(
+                        loop,
+                        new HandshakeQueue(
+                                loop,
+                                options.tlsContext(),
+                                loop::recordRefusedConnection,
+                                acceptThrottle,
+                                options.meterRegistry()));
+            }
         }
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(useEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(
+                        ChannelOption.SO_BACKLOG,
+                        options.tlsContext() == null ? NetUtil.SOMAXCONN : AcceptThrottle.BACKLOG_SIZE)
                 .handler(new AcceptQueueMonitor(admission))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_ALLOCATOR)
                 .childHandler(new ChannelInitializer<Channel>() {
@@ -85,6 +104,7 @@ final class SocketServer implements AutoCloseable {
                 .bind(options.bindAddress())
                 .awaitUninterruptibly();
         serverChannel = binding.channel();
+        acceptThrottle.setServerChannel(serverChannel);
         if (!binding.isSuccess()) {
             close();
             throw new IOException(
@@ -110,10 +130,9 @@ final class SocketServer implements AutoCloseable {
     private void initializeConnection(Channel channel, ClientPortOptions options, Duration handshakeTimeout) {
         admission.addEvictable(channel);
         channel.pipeline().addLast(new AnonymousInputMeter(anonymousInput, admission));
-        if (options.tlsContext() != null) {
-            SslHandler tlsHandler = options.tlsContext().get().newHandler(channel.alloc());
-            tlsHandler.setHandshakeTimeoutMillis(0); // UpgradeHandler's timeout covers it, and tolerates pauses.
-            channel.pipeline().addLast(tlsHandler);
+        HandshakeQueue handshakeQueue = handshakeQueues.get(channel.eventLoop());
+        if (handshakeQueue != null) {
+            channel.pipeline().addLast(handshakeQueue.createGate());
         }
         channel.pipeline()
                 .addLast(
