@@ -88,7 +88,7 @@
 
 /**
  * @typedef {QuestionId & Verdict & {digest: string, close_reason: string, ranked_count: number,
- *   winner_entry: RankingEntry | null, judgements: Judgement[], late_winners?: LateAnswer[]}} Outcome
+ *   winner_entry: RankingEntry | null, judgements: Judgement[], late_winners?: LateAnswer[]} & RestoreMark} Outcome
  */
 
 /** @typedef {QuestionId & Omit<Verdict, 'winner'> & {winner?: string, digest: string, close_reason: string}} FeedOutcome */
@@ -97,9 +97,9 @@
  * Later releases may add types; ignore unknown ones.
  * @typedef {{position: number, room_id: string} & (
  *   ({type: 'ruling'} & FeedOutcome)
- *   | ({type: 'judgement', previous_winner?: string, judgement: Judgement} & FeedOutcome)
+ *   | ({type: 'judgement', previous_winner?: string, judgement: Judgement} & FeedOutcome & RestoreMark)
  *   | {type: 'late_winner', question: number, digest: string, late_answer: LateAnswer}
- *   | {type: 'room_closed'} | {type: 'room_deleted'} | {type: 'erased', question: number})} FeedEvent
+ *   | ({type: 'room_closed'} & RestoreMark) | {type: 'room_deleted'} | {type: 'erased', question: number})} FeedEvent
  */
 
 /** @typedef {{events: FeedEvent[], cursor: string}} FeedEventPage */
@@ -115,7 +115,12 @@
 /**
  * The signed facts of a question. `winner` is the winner after `judgements`.
  * @typedef {QuestionId & {digest: string, body: QuestionBody | null, judgements: Judgement[], voided: boolean,
- *   winner: string | null}} Certificate
+ *   winner: string | null} & RestoreMark} Certificate
+ */
+
+/**
+ * Set if the room was open in a restored backup, which lacks any later judgement.
+ * @typedef {{judgements_may_be_missing?: true}} RestoreMark
  */
 
 /**

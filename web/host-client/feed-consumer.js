@@ -103,10 +103,12 @@ class FeedConsumer {
       page = await this.#host.readFeedEvents(partition, { after, wait_ms: LONG_POLL_MS, signal });
     } catch (error) {
       if (!(error instanceof HostApiError) || error.code !== 'not_in_backup') throw error;
-      // The cursor is kept: every event that the restored partition holds has been processed.
       if (!this.#restoredPartitions.has(partition)) this.#options.onRestore(partition, after);
       this.#restoredPartitions.add(partition);
-      return sleep(RESTORED_PARTITION_INTERVAL_MS, signal);
+      // A cluster of release 0.2.0 appends nothing to a restored partition.
+      if (error.resumeCursor === undefined) return sleep(RESTORED_PARTITION_INTERVAL_MS, signal);
+      position.readCursor = error.resumeCursor;
+      return;
     }
     if (page.events.length > 0) {
       await this.#deliverPage(partition, { ...page, previousCursor: position.savedCursor }, signal);

@@ -130,7 +130,7 @@ export class RetryingTransport {
     if (status === 204 || (response.ok && content !== undefined)) return { status, body: content };
     const { code = 'invalid_response', detail = `${url} sent ${JSON.stringify(text.slice(0, 100))}` } = content ?? {};
     return {
-      error: new HostApiError(`${method} ${target}`, { status, code, detail }),
+      error: new HostApiError(`${method} ${target}`, { status, code, detail, resume_cursor: content?.resume_cursor }),
       retryAfterMs: 1000 * Number(response.headers.get('retry-after')) || 0,
     };
   }

@@ -68,6 +68,29 @@ test('after a restore, keeps the newer cursor, reports it once and follows the n
   assert.equal(node.requests.filter((request) => request.path === '/v1/feeds/0/events').length, 1);
 });
 
+test('continues at resume_cursor, and passes the saved cursor to the handler', async (context) => {
+  const node = await startFakeNode(context, ({ path, query }) => {
+    if (path === '/v1/feeds') return { body: { partitions: ['0'] } };
+    const { status, body } = createProblem(410, 'not_in_backup');
+    return query.after === '9' ? { status, body: { ...body, resume_cursor: '4' } } : createPage(query.after);
+  });
+  const controller = new AbortController();
+  /** @type {string[]} */
+  const calls = [];
+
+  await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key' }), {
+    loadCursor: () => '9',
+    signal: controller.signal,
+    onRestore: (_, cursor) => calls.push(`restore ${cursor}`),
+    handlePage(_, page) {
+      calls.push(`page ${page.previousCursor} ${page.cursor}`);
+      controller.abort();
+    },
+  });
+
+  assert.deepEqual(calls, ['restore 9', 'page 9 5']);
+});
+
 test('rejects for a wrong API key and for unusable cursors', async (context) => {
   const node = await startFakeNode(context, () => createProblem(401, 'unauthorized'));
   const host = new HostClient({ urls: [node.url], apiKey: 'key' });

@@ -123,7 +123,7 @@ final class VerifyCommand implements Callable<Integer> {
             }
             printLine("OK certificate " + question + " digest=" + content.digest() + " judgement_count="
                     + content.judgements().size() + " voided=" + content.voided() + " current_winner="
-                    + content.winner());
+                    + content.winner() + (content.judgementsMayBeMissing() ? " judgements_may_be_missing=true" : ""));
             if (printCertificates) {
                 spec.commandLine().getOut().println(new String(HostJson.encode(content), StandardCharsets.UTF_8));
             }

@@ -44,13 +44,24 @@ record StoredFixture(String name) {
     }
 
     void assertSameResponses(HostClient client) throws IOException {
+        assertResponses(client, "");
+    }
+
+    /** The fixture's rooms are open, so each restored outcome has one more field. */
+    void assertRestoredResponses(HostClient client) throws IOException {
+        assertResponses(client, ",\"judgements_may_be_missing\":true");
+    }
+
+    private void assertResponses(HostClient client, String outcomeSuffix) throws IOException {
         assertThat(readResponses()).hasSizeGreaterThan(20);
         for (Map.Entry<String, JsonNode> expected : readResponses().properties()) {
             byte[] body =
                     client.sendWithRetry("GET", expected.getKey(), null).join().body();
+            String text = expected.getValue().asText();
             assertThat(new String(body, UTF_8))
                     .as(expected.getKey())
-                    .isEqualTo(expected.getValue().asText());
+                    .isEqualTo(
+                            text.contains("\"judgements\":") ? text.replaceFirst("}+$", outcomeSuffix + "$0") : text);
         }
     }
 

@@ -98,7 +98,7 @@ class StoredFormatIT {
             assertThat(Main.createCommandLine()
                             .execute("restore", "--cluster=" + cluster.getManifestFile(), "--backup=" + backup))
                     .isZero();
-            fixture.assertSameResponses(client);
+            fixture.assertRestoredResponses(client);
         }
     }
 }

@@ -40,12 +40,12 @@ public final class FeedConsumer implements AutoCloseable {
 
         /**
          * Called once if the cluster was restored from a backup that is older than {@code cursor}: it has lost entries
-         * that this consumer has processed. Keep {@code cursor}, because an earlier one would repeat entries. The
-         * consumer continues with the other partitions. After an exception, the call is repeated.
+         * that this consumer has processed. The consumer then continues with the entries since the restore, which
+         * may close a room a second time. After an exception, the call is repeated.
          */
         default void handleRestore(String partition, String cursor) throws Exception {
             LOGGER.warn(
-                    "Feed partition {} was restored from a backup older than cursor={}; it has no unprocessed entry",
+                    "Feed partition {} was restored from a backup older than cursor={}; the entries in between are lost",
                     partition,
                     cursor);
         }
@@ -213,8 +213,12 @@ public final class FeedConsumer implements AutoCloseable {
                 handler.handleRestore(partition, cursor);
                 restoredPartitions.add(partition);
             }
-            // A restore that is still in progress may reach the cursor later.
-            return RESTORE_CHECK_INTERVAL;
+            if (e.resumeCursor == null) {
+                // A cluster of release 0.2.0 appends nothing to a restored partition.
+                return RESTORE_CHECK_INTERVAL;
+            }
+            positions.put(partition, new Position(e.resumeCursor, position.savedCursor()));
+            return Duration.ZERO;
         }
     }
 
@@ -225,7 +229,7 @@ public final class FeedConsumer implements AutoCloseable {
             if (e.getCause() instanceof HostApiException failure
                     && failure.getStatus() == 410
                     && "not_in_backup".equals(failure.getProblem().code())) {
-                throw new CursorNotInBackupException();
+                throw new CursorNotInBackupException(failure.getProblem().resumeCursor());
             }
             throw e;
         }
@@ -234,6 +238,12 @@ public final class FeedConsumer implements AutoCloseable {
     /** Distinguishes the feed's own 410 from one that a handler receives and rethrows. */
     private static final class CursorNotInBackupException extends Exception {
         private static final long serialVersionUID = 1;
+
+        final @Nullable String resumeCursor;
+
+        CursorNotInBackupException(@Nullable String resumeCursor) {
+            this.resumeCursor = resumeCursor;
+        }
     }
 
     /** Repeats {@code step}, which returns the delay before its next run, until this consumer is closed. */

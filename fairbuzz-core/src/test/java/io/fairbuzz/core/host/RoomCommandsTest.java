@@ -262,14 +262,18 @@ class RoomCommandsTest implements PrimaryControl {
     }
 
     private void ruleQuestion() {
-        Question question = state.findOpenQuestion(ROOM, 1);
+        ruleQuestion(state, ROOM);
+    }
+
+    static void ruleQuestion(ShardState state, String roomId) {
+        Question question = state.findOpenQuestion(roomId, 1);
         var close = new CloseEvidence(CloseEvidence.Reason.ALL_RESPONDED, 1, 1, 0, false);
-        String digest = RankingBuilder.computeRanking(ROOM, question, close.reason(), Ranking.FORMAT)
+        String digest = RankingBuilder.computeRanking(roomId, question, close.reason(), Ranking.FORMAT)
                 .getShared()
                 .summary()
                 .digest();
         state.applyRecord(new LogRecord.Ruling(
-                ROOM, 1, question.getAnswerCount(), question.getCutoffMicros(), digest, close, Ranking.FORMAT));
+                roomId, 1, question.getAnswerCount(), question.getCutoffMicros(), digest, close, Ranking.FORMAT));
     }
 
     private StoredJudgement disqualifyPlayer(String playerId) {

@@ -1,0 +1,115 @@
+package io.fairbuzz.core.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.RoomSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two replicas of one shard, of which the first is the primary. */
+class StoreDigestTest {
+    private static final String ROOM = "room";
+    private static final RoomSettings SETTINGS = new RoomSettings(1, 2);
+
+    private final List<MemoryStore> stores = List.of(new MemoryStore(), new MemoryStore());
+    private final ShardState primary = new ShardState(new Archive(stores.getFirst()));
+    private final ShardState follower = new ShardState(new Archive(stores.getLast()));
+
+    @BeforeEach
+    void invitePlayers() {
+        applyRecord(new LogRecord.CreateRoom(ROOM, SETTINGS));
+        applyRecord(new LogRecord.InvitePlayers(
+                ROOM, IntStream.range(0, 9_000).mapToObj(index -> "p" + index).toList()));
+    }
+
+    @Test
+    void detectsOneDifferentValueBeyondTheFirstRun() {
+        assertThat(listChecksums(0)).hasSizeGreaterThan(2).isEqualTo(listChecksums(1));
+        follower.getArchive().getRoster().markJoined(ROOM, "p8999");
+        assertThat(listChecksums(0)).isNotEqualTo(listChecksums(1));
+    }
+
+    @Test
+    void ignoresTheEncodingOfFormatOneAndTheProgressOfAnErasure() {
+        stores.getLast()
+                .put(
+                        ArchiveKeys.createRoomKey(ROOM),
+                        new BinaryWriter().writeValue(SETTINGS).writeNumber(0).toByteArray());
+        assertThat(listChecksums(0)).isEqualTo(listChecksums(1));
+
+        applyRecord(new LogRecord.CloseRoom(ROOM, true));
+        applyRecord(new LogRecord.DeleteRoom(ROOM, true));
+        stores.getLast().delete(ArchiveKeys.createPlayerKey(ROOM, "p1"));
+        follower.getArchive().getRooms().markErased(ROOM);
+        assertThat(listChecksums(0)).isEqualTo(listChecksums(1));
+    }
+
+    @Test
+    void theMigrationMakesRostersEqualAndKeepsConcurrentChanges() {
+        List.of("p1", "onlyPrimary")
+                .forEach(playerId -> primary.getArchive().getRoster().markJoined(ROOM, playerId));
+        List.of("p2", "onlyFollower", "banned", "z")
+                .forEach(playerId -> follower.getArchive().getRoster().markJoined(ROOM, playerId));
+        RosterMigration migration = primary.getArchive().getRosterMigration();
+        List<StoredValue> firstPage = migration.readNextPage();
+        applyRecord(new LogRecord.SetBan(ROOM, "banned", "reason"));
+        applyRecord(new LogRecord.InvitePlayers(ROOM, List.of("invited")));
+        applyRecord(new LogRecord.SeatPlayer(ROOM, "joined", 1));
+        applyRecord(new LogRecord.MigrateRoster(firstPage));
+        applyRecord(new LogRecord.MigrateRoster(firstPage));
+        while (!migration.isFinished()) {
+            applyRecord(new LogRecord.MigrateRoster(migration.readNextPage()));
+        }
+
+        assertThat(listChecksums(0)).isEqualTo(listChecksums(1));
+        assertThat(follower.getArchive().getRoster().listEntries(ROOM, "", 10_000))
+                .hasSize(9_004)
+                .startsWith(
+                        new RosterEntry("banned", false, "reason"),
+                        new RosterEntry("invited", false, null),
+                        new RosterEntry("joined", true, null),
+                        new RosterEntry("onlyPrimary", true, null));
+    }
+
+    @Test
+    void aSnapshotOfFormatOneListsItsDepartedPlayers() {
+        follower.getArchive().putDeparture(ROOM, "departed", 1);
+        stores.getLast()
+                .put(
+                        ArchiveKeys.createLiveStateKey(),
+                        new BinaryWriter()
+                                .writeByte(1)
+                                .writeNumber(0)
+                                .writeList(List.of())
+                                .toByteArray());
+
+        assertThat(new ShardState(follower.getArchive())
+                        .getArchive()
+                        .getRoster()
+                        .listEntries(ROOM, "", 1))
+                .containsExactly(new RosterEntry("departed", true, null));
+    }
+
+    private void applyRecord(LogRecord record) {
+        primary.applyRecord(record);
+        follower.applyRecord(LogRecord.read(new BinaryReader(record.encode())));
+    }
+
+    private List<Long> listChecksums(int replicaIndex) {
+        List<Long> checksums = new ArrayList<>();
+        byte[] afterKey = new byte[0];
+        do {
+            StoreDigest digest = StoreDigest.compute(stores.get(replicaIndex), afterKey);
+            checksums.add(digest.checksum());
+            afterKey = digest.nextAfterKey();
+        } while (afterKey.length > 0);
+        return checksums;
+    }
+}
