@@ -12,7 +12,8 @@ const EXPLANATIONS = {
   room_not_found: 'This room does not exist. Check the address, or choose a room from the list.',
   room_deleted: 'This room has been deleted.',
   room_closed: 'This room is closed, and its results are final.',
-  room_read_only: 'This room was restored from a backup and takes no more players or questions. Create a new room to play.',
+  room_read_only:
+    'This room was restored from a backup and takes no more players or questions. Create a new room to play.',
   not_in_backup: 'This data is missing, because the cluster was restored from an older backup.',
   body_differs: 'Another host opened a question first. Yours was not sent, and is still in the form.',
   previous_question_open: 'The previous question is still open. Wait for its result, or void it.',

@@ -151,6 +151,7 @@ class RestoreHistoryIT {
             hosts.forEach(CompletableFuture::join);
             assertThat(load.get()).isZero();
             feedsAfter = readFeeds(host);
+            signingKeys = host.getSigningKeys().join();
         }
     }
 

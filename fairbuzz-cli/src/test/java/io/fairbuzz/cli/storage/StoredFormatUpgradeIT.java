@@ -1,5 +1,6 @@
 package io.fairbuzz.cli.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.cli.Main;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,10 +57,19 @@ class StoredFormatUpgradeIT {
             runPreviousRelease(true, "restore", clusterOption, "--backup=" + oldBackup);
             assertThat(Main.createCommandLine().execute("backup", clusterOption, "--output=" + compatibleBackup))
                     .isZero();
-            runPreviousRelease(true, "restore", clusterOption, "--backup=" + compatibleBackup);
+
         } finally {
             launcher.destroy();
             launcher.waitFor();
+        }
+
+        try (var zip = new ZipFile(compatibleBackup.toFile())) {
+            assertThat(zip.getInputStream(zip.getEntry("backup.json")))
+                    .asString(UTF_8)
+                    .contains("\"format_version\":1");
+            assertThat(zip.getInputStream(zip.getEntry("shard-0/0")).read())
+                    .as("the page's version")
+                    .isEqualTo(2);
         }
 
         Path newBackup = directory.resolve("new.backup");

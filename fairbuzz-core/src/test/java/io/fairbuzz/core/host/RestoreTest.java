@@ -120,7 +120,7 @@ class RestoreTest {
             playRoom(roomId);
             original.applyRecord(new LogRecord.CloseRoom(roomId, true));
         }
-        values.addAll(original.getArchive().exportValues(values.getLast().key()));
+        values.addAll(exportValues(original).stream().skip(4).toList()); // All but the four headers.
         HeaderRepair repair = new HeaderRepair(SETTINGS);
         values.forEach(repair::addValue);
         importPage("a", 0, false, values);

@@ -167,6 +167,7 @@ class RoomCommandsTest implements PrimaryControl {
         ruleQuestion();
         disqualifyPlayer("p0");
         sendRequest(new HostRequest.SetBan(ROOM, "p2", "reason"));
+        sendRequest(new HostRequest.CloseRoom(ROOM));
         List<HostRequest> reads = List.of(
                 new HostRequest.ListQuestions(ROOM, 0, 9),
                 new HostRequest.ListPlayers(ROOM, "p1", 9),
@@ -180,7 +181,7 @@ class RoomCommandsTest implements PrimaryControl {
         assertThat(readFeed(0, false).events())
                 .map(ListedEvent::position)
                 .as("the positions that the original cluster may have used are skipped")
-                .containsExactly(1L, 2L, FeedGap.MIN_RESUME_POSITION + 1, FeedGap.MIN_RESUME_POSITION + 2);
+                .containsExactly(1L, 2L, 3L, FeedGap.MIN_RESUME_POSITION + 1);
     }
 
     @Test

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +55,21 @@ class DivergenceTest {
             group.killNodes(leader.getNodeId());
             assertThatThrownBy(() -> group.startNode(leader.getNodeId(), MEMBERS))
                     .hasMessageContaining("empty data directory");
+        }
+    }
+
+    @Test
+    @Tag("slow")
+    void replicaWithEqualEntriesAndAnotherStoredValueStops() {
+        try (TestGroup group = new TestGroup(directory, new ReplicationOptions(400, 8 << 20, 32 << 20))) {
+            group.startNodes(MEMBERS);
+            group.expectFatalErrors("differs from those of nodes [a, b]");
+            group.getReplica("c").stateMachine().storedValue = 1;
+            AtomicInteger entryCount = new AtomicInteger();
+            TestGroup.waitUntil("the divergence is found", () -> {
+                group.commitEntry("entry " + entryCount.incrementAndGet());
+                return !group.fatalErrors.isEmpty();
+            });
         }
     }
 

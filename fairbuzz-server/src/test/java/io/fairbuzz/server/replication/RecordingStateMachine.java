@@ -19,6 +19,8 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
 
     /** Simulates a defect of one replica. */
     volatile String ignoredEntry = "";
+    /** Simulates a corrupt value in one replica's store. */
+    volatile long storedValue;
 
     synchronized List<String> getEntries() {
         return List.copyOf(entries);
@@ -38,6 +40,16 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
     @Override
     public synchronized CompletableFuture<Long> readStateDigest() {
         return CompletableFuture.completedFuture((long) entries.size());
+    }
+
+    @Override
+    public byte[] findNextStoreRange() {
+        return new byte[] {7};
+    }
+
+    @Override
+    public CompletableFuture<Long> readStoreDigest(byte[] range) {
+        return CompletableFuture.completedFuture(range[0] == 7 ? storedValue : 0);
     }
 
     @Override
