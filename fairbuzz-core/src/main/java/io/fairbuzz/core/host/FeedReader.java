@@ -25,7 +25,7 @@ final class FeedReader {
 
     HostReply readPage(HostRequest.GetFeed request, long feedLength, List<FeedGap> gaps) {
         List<ListedEvent> events = new ArrayList<>();
-        int remainingCount = request.limit() + MAX_SKIPPED_COUNT;
+        long remainingCount = (long) request.limit() + MAX_SKIPPED_COUNT;
         long position = request.after();
         while (position < feedLength && events.size() < request.limit() && remainingCount-- > 0) {
             position = FeedGap.getNextPosition(gaps, position);
