@@ -65,6 +65,21 @@ class DisturbanceTest {
     }
 
     @Test
+    void expiryIsWithdrawnWhenTheSilenceProvesToBeShared() {
+        var spectators = shard.joinSpectators(shard.gatewayA, 3);
+        shard.advanceMillis(5000);
+        shard.joinPlayer(shard.gatewayB, "lost").session.onClosed(false);
+        fastest.silent = true;
+        openQuestionAndAnswer();
+        shard.advanceMillis(1400);
+        spectators.getFirst().silent = true;
+        shard.advanceMillis(1000);
+        shard.joinPlayer(shard.gatewayB, "lost").session.onClosed(true);
+        shard.advanceMillis(3000);
+        assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));
+    }
+
+    @Test
     void loneSilentPlayerGetsOneReconnectAllowance() {
         shard.advanceMillis(5000);
         fastest.silent = true;
