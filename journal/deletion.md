@@ -38,6 +38,14 @@ deletion, but never advance it. Retention removes whole rooms, so a room that is
 
 ## Backups
 
-A backup reads keys in order while rooms are deleted. Tombstones sort last and are restored first, so a backup that has lost
-part of a room restores it as deleted. A restored shard accepts deletions but appends no feed event, because the original
-cluster has used those positions.
+A backup omits deleted rooms, and a pass waits for the [checkpoints](backup-and-restore.md) that can still read them.
+
+## Installed snapshots and the gauge
+
+A replica that had installed a snapshot kept its files until a restart. SOFAJRaft 1.4.1 counts a snapshot's readers, and never
+closes the one that a successful copy opens. Our storage now closes it at the next snapshot. The first attempt did so only if the
+copier reported success, and changed nothing: closing a copier sets its error code, also after a success.
+
+The gauge was assigned at the end of each poll, so it read 0 for up to a minute after a deletion. It is now computed at each
+scrape, and also counts a recovering replica and a replaced snapshot that is still on disk. That last condition is what exposed
+the failed first attempt.

@@ -54,7 +54,7 @@ void main(String[] arguments) throws Exception {
     assertEqual(api.getClusterStatus().getNodes().size(), 1);
     assertEqual(api.getSigningKeys().getKeys().size(), 2);
     api.createQrCode(new QrCodeRequest().text("a"));
-    api.exportBackupPage(0, null);
+    api.exportBackupPage(0, api.createBackupCheckpoint(0).getCheckpointId(), null);
     api.getMetrics();
     api.checkHealth();
     api.checkReadiness();

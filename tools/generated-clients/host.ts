@@ -48,7 +48,8 @@ async function callRoutes(basePath: string, accessToken: string, roomId: string)
   assertEqual((await api.getClusterStatus()).nodes.length, 1);
   assertEqual((await api.getSigningKeys()).keys.length, 2);
   await api.createQrCode({ qrCodeRequest: { text: 'a' } });
-  await api.exportBackupPage({ shard: 0 });
+  const { checkpointId } = await api.createBackupCheckpoint({ shard: 0 });
+  await api.exportBackupPage({ shard: 0, checkpointId });
   await api.getMetrics();
   await api.checkHealth();
   await api.checkReadiness();

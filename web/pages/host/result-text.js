@@ -49,10 +49,24 @@ export function describeJudgement({ kind, player_id, reason }) {
 }
 
 /**
- * @param {Pick<Outcome, 'winner_flags' | 'winner_verified' | 'close_reason'>} outcome It must have a winner.
+ * @param {Pick<Outcome, 'winner_flags' | 'winner_verified' | 'close_reason' | 'judgements_may_be_missing'>} outcome
+ *   It must have a winner.
  * @returns {{label: string, severity?: Severity, explanation: string}}
  */
-export function describeVerification({ winner_flags: flags, winner_verified, close_reason }) {
+export function describeVerification({
+  winner_flags: flags,
+  winner_verified,
+  close_reason,
+  judgements_may_be_missing,
+}) {
+  if (judgements_may_be_missing) {
+    const explanation = 'This room comes from a backup, which lacks any later void or disqualification.';
+    return {
+      label: 'restored',
+      severity: 'warning',
+      explanation: [explanation, ...flags.map(describeFlag), 'Review it before you award a prize.'].join(' '),
+    };
+  }
   if (flags.length > 0) {
     return {
       label: 'flagged',

@@ -172,6 +172,19 @@ class ShardStateTest {
     }
 
     @Test
+    void aCopyOfTheStoreGetsTheResultsThatAreNotYetStored() {
+        var state = openQuestion(1_000);
+        var expected = closeQuestion(state).getResults();
+        var copy = new MemoryStore();
+        state.getArchive().captureUnfinishedWrites().accept(copy);
+
+        assertThat(new Archive(copy).readResults(state.getArchive().findRuling(ROOM, 1), 0, 1_000))
+                .hasSize(1_000)
+                .isEqualTo(expected);
+        assertThat(state.getArchive().hasUnfinishedWrites()).isTrue();
+    }
+
+    @Test
     void cutoffAndWinnerCountOnlyCorrectAnswers() {
         var state = openQuestion(6);
         state.applyRecord(createAnswer(0, 1, "b"));
