@@ -31,9 +31,13 @@ final class PlayerPoller implements EpollIoHandle {
     private static final long POLL_MICROS_PER_AWAITED_RESPONSE = 6;
     static final long IDLE_POLL_INTERVAL_MICROS = 25_000;
 
+    /** Hardly any answer arrives this soon after its prompt. */
+    static final long MIN_RESPONSE_MICROS = 150_000;
+
     private static final int EVENT_BYTES = Native.sizeofEpollEvent();
     private static final int EVENT_DATA_OFFSET = Native.offsetofEpollData();
 
+    /** Edge-triggered, because the kernel would otherwise examine each socket again in the next poll. */
     private final FileDescriptor readEpoll = Native.newEpollCreate();
 
     /** Registered with Netty's poll. Holds {@link #wakingSockets}, and {@link #readEpoll} unless reads are batched. */
@@ -49,6 +53,7 @@ final class PlayerPoller implements EpollIoHandle {
 
     private int socketCount;
     private int awaitedCount;
+    private long awaitingSinceMicros;
     private int wakingCount;
     private boolean batchingReads = true;
 
@@ -82,6 +87,9 @@ final class PlayerPoller implements EpollIoHandle {
     void setResponseAwaited(PlayerChannel player, boolean awaited) {
         int descriptor = player.getDescriptor();
         if (hasPlayer(player) && awaitedSockets.get(descriptor) != awaited) {
+            if (awaitedCount == 0) {
+                awaitingSinceMicros = GatewayEventLoop.getNowMicros();
+            }
             awaitedSockets.set(descriptor, awaited);
             awaitedCount += awaited ? 1 : -1;
             if (wakingSockets.get(descriptor)) {
@@ -90,6 +98,11 @@ final class PlayerPoller implements EpollIoHandle {
                 setMembership(wakeUpEpoll, player, false);
             }
         }
+    }
+
+    /** Returns whether every awaited response is too young to have arrived, so that input only acknowledges prompts. */
+    boolean isRoundStarting(long nowMicros) {
+        return awaitedCount > MAX_WAKING_SOCKET_COUNT && nowMicros - awaitingSinceMicros < MIN_RESPONSE_MICROS;
     }
 
     /** Selects the sockets that wake the loop, and returns for how many microseconds it may then block. */
@@ -118,7 +131,7 @@ final class PlayerPoller implements EpollIoHandle {
         return IDLE_POLL_INTERVAL_MICROS;
     }
 
-    /** Reads every socket that holds input, and returns their count. */
+    /** Empties every socket that holds input, and returns their count. */
     int readSockets() {
         ByteBuffer readyEvents = events; // A read can complete a join, which can replace the field.
         int eventCount = SystemCalls.pollEvents(readEpoll.intValue(), readyEvents, players.length);
@@ -162,16 +175,17 @@ final class PlayerPoller implements EpollIoHandle {
     }
 
     /** The kernel removes a closed socket, whose descriptor may already belong to another file. */
-    private static void setMembership(FileDescriptor epoll, PlayerChannel player, boolean member) {
+    private void setMembership(FileDescriptor epoll, PlayerChannel player, boolean member) {
         if (player.isSocketOpen()) {
             setMembership(epoll, player.getDescriptor(), member);
         }
     }
 
-    private static void setMembership(FileDescriptor epoll, int descriptor, boolean member) {
+    private void setMembership(FileDescriptor epoll, int descriptor, boolean member) {
         try {
             if (member) {
-                Native.epollCtlAdd(epoll.intValue(), descriptor, Native.EPOLLIN);
+                Native.epollCtlAdd(
+                        epoll.intValue(), descriptor, Native.EPOLLIN | (epoll == readEpoll ? Native.EPOLLET : 0));
             } else {
                 Native.epollCtlDel(epoll.intValue(), descriptor);
             }

@@ -114,6 +114,26 @@ class SocketTimingTest extends SocketServerFixture {
         assertThat(measureMedianReadDelay(clients.getLast())).isLessThan(BURST_POLL_INTERVAL_MICROS / 2);
     }
 
+    @Test
+    void waitingWorkPostponesReadsOnlyAtTheStartOfARound() throws Exception {
+        assumeTrue(useEpoll && !useTls);
+        while (clients.size() <= PlayerPoller.MAX_WAKING_SOCKET_COUNT) {
+            joinPlayer();
+        }
+        long startMicros = GatewayEventLoop.getNowMicros();
+        loop.submit(() -> {
+                    tickIntervalMicros = 0;
+                    channels.forEach(channel -> channel.setResponseAwaited(true));
+                })
+                .get();
+        clients.getFirst().sendMessage(new ClientMessage.Pass(1));
+        long sentMicros = GatewayEventLoop.getNowMicros();
+
+        assertThat(arrivals.take().earliestMicros()).isLessThan(sentMicros);
+        assertThat(GatewayEventLoop.getNowMicros() - startMicros).isGreaterThan(PlayerPoller.MIN_RESPONSE_MICROS);
+        assertThat(measureMedianReadDelay(clients.getFirst())).isLessThan(IDLE_POLL_INTERVAL_MICROS);
+    }
+
     /** Sends each frame just after the previous one was read, so a batched read takes a whole interval. */
     private long measureMedianReadDelay(RawWebSocket client) throws Exception {
         long[] delaysMicros = new long[21];
