@@ -65,8 +65,10 @@ final class GatewaySocket implements PlayerConnection {
         doubts.recordClose();
         enqueueFrame(_ -> {
             loop.process.sockets.remove(this);
-            if (session != null && closeCode == CloseCodes.GOING_AWAY) {
-                session.onSessionEnded();
+            if (session != null
+                    && (closeCode == CloseCodes.GOING_AWAY
+                            || (closeCode == CloseCodes.SURPLUS && moveSentAt != Simulator.NEVER))) {
+                session.onPlannedClose();
             } else if (session != null) {
                 session.onClosed(closeCode == CloseCodes.NORMAL);
             }

@@ -135,8 +135,8 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
-    /** Precedes the {@link Detach} of a client that has ended its session. {@code allowanceMicros} is that of its deadlines. */
-    record ReportSessionEnd(int handle, long allowanceMicros) implements GatewayMessage {
+    /** Precedes the {@link Detach} of a client that has ended or moved its session. {@code allowanceMicros} is that of its deadlines. */
+    record ReportPlannedClose(int handle, long allowanceMicros) implements GatewayMessage {
         public static final int PROTOCOL_VERSION = 3;
 
         @Override
@@ -156,7 +156,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 5 -> new ReportAway(reader.readInt(), reader.readBoolean(), reader.readLong());
             case 6 -> new Detach(reader.readInt(), reader.readBoolean());
             case 20 -> new ReportTokenExpiry(reader.readInt());
-            case 21 -> new ReportSessionEnd(reader.readInt(), reader.readLong());
+            case 21 -> new ReportPlannedClose(reader.readInt(), reader.readLong());
             case 25 -> Join.read(reader, reader.readLong());
             case 30 -> SubmitAnswer.read(reader, true);
             default -> throw reader.createTagError(GatewayMessage.class);

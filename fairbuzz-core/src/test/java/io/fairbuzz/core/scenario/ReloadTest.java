@@ -21,7 +21,7 @@ class ReloadTest {
 
     @Test
     void closedPageIsAwaitedUntilTheCutoffPlusItsAllowance() {
-        page.session.onSessionEnded();
+        page.session.onPlannedClose();
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
         other.sendAnswer(300);
@@ -33,7 +33,7 @@ class ReloadTest {
 
     @Test
     void fallingCutoffShortensTheWaitForAClosedPage() {
-        page.session.onSessionEnded();
+        page.session.onPlannedClose();
         var closeAfter = new QuestionSettings.CloseAfter(1, 100_000);
         shard.openQuestion(1, new QuestionSettings("1", 60_000_000, 0, null, closeAfter, List.of(), "00"));
         shard.advanceMillis(300);
@@ -48,9 +48,22 @@ class ReloadTest {
         page.session.onClosed(false);
         shard.advanceMillis(300);
         other.sendAnswer(300);
-        shard.joinPlayer(shard.gatewayA, "player").session.onSessionEnded();
+        shard.joinPlayer(shard.gatewayA, "player").session.onPlannedClose();
         shard.advanceMillis(7500);
         assertThat(other.ruling).isNull();
+    }
+
+    @Test
+    void playerWhoVanishesAfterAMoveGetsNoReconnectAllowance() {
+        var moved = shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(100);
+        page.session.onPlannedClose();
+        moved.silent = true;
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(1400);
+        assertThat(other.ruling).isNotNull();
     }
 
     @ParameterizedTest
@@ -63,7 +76,7 @@ class ReloadTest {
             }
             shard.advanceMillis(1000);
         };
-        page.session.onSessionEnded();
+        page.session.onPlannedClose();
         shard.advanceMillis(100);
         shard.openQuestion(1, 10_000);
         advance.run();
@@ -71,14 +84,14 @@ class ReloadTest {
         assertThat(first.frames).containsExactly("welcome", "prompt 1");
         assertThat(first.elapsedMicros).isEqualTo(Durations.UNKNOWN);
 
-        first.session.onSessionEnded();
+        first.session.onPlannedClose();
         advance.run();
         assertThat(joinSession("session-3").elapsedMicros).isGreaterThanOrEqualTo(4_000_000);
     }
 
     @Test
     void reloadedWinnerIsNotVerified() {
-        page.session.onSessionEnded();
+        page.session.onPlannedClose();
         shard.advanceMillis(100);
         shard.openQuestion(1, 10_000);
         shard.advanceMillis(400);
