@@ -21,6 +21,11 @@ final class AnswerRecorder {
     static final String FORGED_STAMP = "A".repeat(28);
 
     private static final long ESTIMATE_TOLERANCE_MICROS = 30_000;
+    private static final long MAX_HOLD_EXCESS_MICROS = 1_000_000;
+
+    /** The promised 100 ms, less the drift of the clocks. */
+    private static final long MIN_CUTOFF_HOLD_MICROS = 95_000;
+
     private static final long SAMPLING_MICROS = 8_000_000;
     private static final long MAX_STEADY_JITTER_MICROS = 10_000;
 
@@ -34,6 +39,7 @@ final class AnswerRecorder {
 
     private final QuestionRecorder question;
     private final PlayerRecorder player;
+    private long firstCutoffAt = Simulator.NEVER;
     private final Simulator simulator;
     private long arrivedAt;
     private boolean passSent;
@@ -98,6 +104,11 @@ final class AnswerRecorder {
         }
     }
 
+    void recordCutoff(long cutoffMicros, long writtenAt) {
+        record.recordCutoff(cutoffMicros);
+        firstCutoffAt = Math.min(firstCutoffAt, writtenAt);
+    }
+
     void recordPass() {
         passSent = true;
     }
@@ -137,6 +148,9 @@ final class AnswerRecorder {
         }
         if (state.close() != null && state.close().hasCollectionLimit()) {
             question.record.collectionLimitUs = state.close().collectionLimitMicros();
+        }
+        if (state.lateAnswer() != null && intent.behavior().isWithholding()) {
+            record.lateAnswerPlausible = evidence.probes().holdMicros() <= record.reportedUs + MAX_HOLD_EXCESS_MICROS;
         }
         if (state.outcome() != null) {
             hostOutcome = Check.P1_RULING_NEVER_CHANGES.requireUnchanged(this, hostOutcome, state.outcome());
@@ -223,6 +237,11 @@ final class AnswerRecorder {
     }
 
     private void checkUndisturbedAnswer() {
+        Check.P6_CUTOFF_ECHO_IS_FLAGGED.require(
+                firstCutoffAt == Simulator.NEVER
+                        || firstCutoffAt - record.promptReadAt
+                                >= question.record.ruling.ranking().getFirst().reactionUs() + MIN_CUTOFF_HOLD_MICROS,
+                () -> this + " got a cutoff frame " + (firstCutoffAt - record.promptReadAt) + " us after the prompt");
         Check.P3_DISTURBANCE_HAS_A_CAUSE.require(
                 !record.hasReceipt() || !evidence.failover() || hadCauseForDoubt(), () -> this + " has " + evidence);
         Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(

@@ -78,7 +78,7 @@ final class OutcomeChecker {
         boolean wrong = reported == null
                 ? wouldHaveWon
                         && "late".equals(record.reply)
-                        && round.isHonest()
+                        && (round.isHonest() || record.lateAnswerPlausible)
                         && outcome.lateWinners().size() < MAX_LATE_WINNER_COUNT
                 : !wouldHaveWon || (record.reply != null && !record.reply.equals("late"));
         if (wrong) {

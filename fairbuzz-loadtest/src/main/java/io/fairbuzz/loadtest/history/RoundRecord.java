@@ -45,6 +45,9 @@ public final class RoundRecord {
 
     public boolean passedFirst;
 
+    /** Whether the host read evidence of a late answer in which no control pong disproves its time. */
+    public boolean lateAnswerPlausible;
+
     /** Whether a new session of the player, which knows nothing of the old one, began after the question was sent. */
     public boolean newSession;
 
