@@ -257,13 +257,13 @@ final class AnswerRecorder {
         }
     }
 
-    /** Without a fault, only the first election and the silence or loss of connections can count as a disturbance. */
+    /** Without a fault, only the silence, loss or absence of connections can count as a disturbance. */
     private boolean hadCauseForDoubt() {
         long sinceAt = question.record.sentAt - Timeouts.MAX_BACKOFF_MICROS - PlayerLink.MAX_ROUND_TRIP_MICROS;
         return arrivedBeforePong
-                || sinceAt < 0
-                || player.room.cluster.doubtRecorders.stream()
-                        .anyMatch(doubts -> doubts.hadDoubt(sinceAt, record.replyReadAt));
+                || player.sockets.stream()
+                        .noneMatch(socket -> socket.welcomedAt < sinceAt && socket.closedAt > record.replyReadAt)
+                || DoubtRecorder.couldAffectPlayer(player, sinceAt, record.replyReadAt);
     }
 
     /** A new, stalled or cheating connection has too few timely samples for the server to accept a long round trip as usual. */

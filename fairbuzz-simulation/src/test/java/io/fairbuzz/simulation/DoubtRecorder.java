@@ -16,6 +16,7 @@ final class DoubtRecorder {
     private final Simulator simulator;
     private final List<Interval> silences = new ArrayList<>();
     private long overdueAt = Simulator.NEVER;
+    private long closedAt = Simulator.NEVER;
     private long lastPingId;
     private long lastPongId;
     /** The last ping before a prompt that nothing has acknowledged, or -1. */
@@ -53,13 +54,28 @@ final class DoubtRecorder {
     }
 
     void recordClose() {
-        overdueAt = Math.min(overdueAt, simulator.getTime());
+        closedAt = Math.min(closedAt, simulator.getTime());
         endSilence();
     }
 
-    /** Returns whether the connection ended, or owed an overdue reply, between {@code fromAt} and {@code toAt}. */
-    boolean hadDoubt(long fromAt, long toAt) {
-        return overdueAt <= toAt
+    /** Returns whether, from {@code fromAt} to {@code toAt}, one connection was silent on the player's node, two were on another, or two ended. */
+    static boolean couldAffectPlayer(PlayerRecorder player, long fromAt, long toAt) {
+        List<DoubtRecorder> recorders = player.room.cluster.doubtRecorders;
+        List<Node> silentNodes = recorders.stream()
+                .filter(recorder -> recorder.wasSilent(fromAt, toAt))
+                .map(recorder -> recorder.client.node)
+                .toList();
+        long closedCount = recorders.stream()
+                .filter(recorder -> recorder.closedAt >= fromAt && recorder.closedAt <= toAt)
+                .count();
+        return closedCount >= 2
+                || silentNodes.stream().distinct().count() < silentNodes.size()
+                || player.sockets.stream()
+                        .anyMatch(socket -> socket.closedAt > toAt && silentNodes.contains(socket.node));
+    }
+
+    private boolean wasSilent(long fromAt, long toAt) {
+        return overdueAt <= Math.min(toAt, closedAt)
                 || silences.stream().anyMatch(silence -> silence.startAt() <= toAt && silence.endAt() >= fromAt);
     }
 
