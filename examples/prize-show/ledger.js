@@ -1,4 +1,5 @@
 import { appendFileSync, readFileSync, truncateSync } from 'node:fs';
+/** @import { Review } from './reviews.js' */
 
 /**
  * @typedef {object} Payout
@@ -6,11 +7,21 @@ import { appendFileSync, readFileSync, truncateSync } from 'node:fs';
  * @property {number} question
  * @property {string} player_id
  * @property {number} amount_cents
- * @property {string[]} flags The winner's flags. Review a flagged payout before the player can withdraw it.
+ * @property {Review} [review] Absent for a win without concerns.
  * @property {string} certificate
  */
 
-/** @typedef {{partition: string, cursor: string, paidRoomIds: string[], payouts: Payout[]}} Transaction */
+/** @typedef {Payout & {review: Review}} HeldPayout */
+
+/**
+ * @typedef {object} Transaction
+ * @property {string} [partition] Set with `cursor`, in the transaction of a feed page.
+ * @property {string} [cursor]
+ * @property {string[]} paidRoomIds Rooms whose wins are all in `payouts` or `heldPayouts`.
+ * @property {Payout[]} payouts
+ * @property {HeldPayout[]} [heldPayouts] Not paid unless a later transaction has them in `payouts`.
+ * @property {string} [decidedReviewId] Ends a hold.
+ */
 
 /** Stands in for a database. Each line of the file is one transaction, which holds payouts and their feed cursor. */
 export class Ledger {
@@ -18,6 +29,8 @@ export class Ledger {
   cursors = new Map();
   /** @type {Set<string>} */
   paidRoomIds = new Set();
+  /** @type {Map<string, HeldPayout>} By `review_id`. */
+  heldPayouts = new Map();
   #path;
 
   /** @param {string} path Only one process may use the file. */
@@ -36,8 +49,10 @@ export class Ledger {
   }
 
   /** @param {Transaction} transaction */
-  #applyTransaction({ partition, cursor, paidRoomIds }) {
-    this.cursors.set(partition, cursor);
+  #applyTransaction({ partition, cursor, paidRoomIds, heldPayouts = [], decidedReviewId }) {
+    if (partition && cursor) this.cursors.set(partition, cursor);
+    for (const payout of heldPayouts) this.heldPayouts.set(payout.review.review_id, payout);
+    if (decidedReviewId) this.heldPayouts.delete(decidedReviewId);
     for (const roomId of paidRoomIds) this.paidRoomIds.add(roomId);
   }
 }

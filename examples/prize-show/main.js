@@ -1,8 +1,9 @@
-import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from 'node:fs';
+import { existsSync, mkdirSync, readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { HostClient } from '@fairbuzz/host-client';
 import { Ledger } from './ledger.js';
 import { payWinners } from './payouts.js';
+import { replaceFile, ReviewQueue } from './reviews.js';
 import { runShow } from './rooms.js';
 /** @import { Show } from './rooms.js' */
 
@@ -23,14 +24,12 @@ const host = new HostClient({ urls: manifest.nodes.map((node) => node.http_url),
 
 mkdirSync(stateDirectory, { recursive: true });
 const keysPath = join(stateDirectory, 'jwks.json');
-if (!existsSync(keysPath)) {
-  writeFileSync(`${keysPath}.tmp`, JSON.stringify(await host.getSigningKeys()), { flush: true });
-  renameSync(`${keysPath}.tmp`, keysPath);
-}
+if (!existsSync(keysPath)) replaceFile(keysPath, JSON.stringify(await host.getSigningKeys()));
+const reviewQueue = new ReviewQueue(stateDirectory);
 const ledger = new Ledger(join(stateDirectory, 'ledger.jsonl'));
 
 const controller = new AbortController();
 await Promise.all([
-  payWinners(host, show, { ledger, keySet: readJson(keysPath), signal: controller.signal }),
-  runShow(host, show, ledger).then(() => controller.abort()),
+  payWinners(host, show, { ledger, reviewQueue, keySet: readJson(keysPath), signal: controller.signal }),
+  runShow(host, show, ledger, reviewQueue).then(() => controller.abort()),
 ]);

@@ -1,31 +1,44 @@
 import { consumeFeed, HostApiError, verifyRuling } from '@fairbuzz/host-client';
+import { listReviews } from './reviews.js';
 /** @import { HostClient, SigningKeySet } from '@fairbuzz/host-client' */
-/** @import { Ledger, Payout } from './ledger.js' */
+/** @import { HeldPayout, Ledger, Payout } from './ledger.js' */
+/** @import { ReviewQueue } from './reviews.js' */
 /** @import { Show } from './rooms.js' */
 
 /**
- * Pays the winners of each of the show's rooms when it closes, since no judgement can follow that.
+ * Pays the winners of each of the show's rooms when it closes, since no judgement can follow that. Holds a doubtful
+ * win without approval: somebody else may have closed the room, or a late answer may have followed the review.
  * @param {HostClient} host
  * @param {Show} show
- * @param {{ledger: Ledger, keySet: SigningKeySet, signal: AbortSignal}} options
+ * @param {{ledger: Ledger, reviewQueue: ReviewQueue, keySet: SigningKeySet, signal: AbortSignal}} options
  */
-export function payWinners(host, show, { ledger, keySet, signal }) {
+export function payWinners(host, show, { ledger, reviewQueue, keySet, signal }) {
   return consumeFeed(host, {
-    cursors: ledger.cursors,
+    loadCursor: (partition) => ledger.cursors.get(partition),
     signal,
     async handlePage(partition, { events, cursor }) {
+      const closedRoomIds = new Set(events.filter(({ type }) => type === 'room_closed').map(({ room_id }) => room_id));
       const paidRoomIds = [];
       const payouts = [];
-      for (const { room_id } of events.filter((event) => event.type === 'room_closed')) {
-        const room = await host.getRoom(room_id).catch(ignoreDeletedRoom);
+      /** @type {HeldPayout[]} */
+      const heldPayouts = [];
+      for (const roomId of closedRoomIds) {
+        if (ledger.paidRoomIds.has(roomId)) continue; // A restored room can close a second time.
+        const room = await host.getRoom(roomId).catch(ignoreErrorCode('room_deleted'));
+        if (!room) console.warn(`room_id=${roomId} was deleted before this backend could read its winners`);
         if (room?.name !== show.id) continue;
-        paidRoomIds.push(room_id);
+        paidRoomIds.push(roomId);
+        const reviews = await listReviews(host, roomId);
         for (let question = 1; question <= room.last_question; question++) {
-          const win = await readVerifiedWin(host, keySet, room_id, question);
-          if (win) payouts.push({ ...win, amount_cents: show.prize_cents });
+          const win = await readSignedWin(host, keySet, roomId, question);
+          if (!win) continue;
+          const review = reviews.find((candidate) => candidate.question === question);
+          const payout = { ...win, amount_cents: show.prize_cents, review };
+          if (!review || reviewQueue.requestDecision(review) === 'approve') payouts.push(payout);
+          else heldPayouts.push({ ...payout, review });
         }
       }
-      ledger.commitTransaction({ partition, cursor, paidRoomIds, payouts });
+      ledger.commitTransaction({ partition, cursor, paidRoomIds, payouts, heldPayouts });
     },
     onError(error) {
       // A bad signature or a failed write stops the backend.
@@ -36,24 +49,38 @@ export function payWinners(host, show, { ledger, keySet, signal }) {
 }
 
 /**
+ * Pays or cancels each held payout that has a decision.
+ * @param {Ledger} ledger
+ * @param {ReviewQueue} reviewQueue
+ */
+export function settleHeldPayouts(ledger, reviewQueue) {
+  for (const [decidedReviewId, payout] of ledger.heldPayouts) {
+    const decision = reviewQueue.requestDecision(payout.review);
+    const payouts = decision === 'approve' ? [payout] : [];
+    if (decision) ledger.commitTransaction({ paidRoomIds: [], payouts, decidedReviewId });
+  }
+}
+
+/**
  * @param {HostClient} host
  * @param {SigningKeySet} keySet
  * @param {string} roomId
  * @param {number} question
  * @returns {Promise<Omit<Payout, 'amount_cents'> | undefined>}
  */
-async function readVerifiedWin(host, keySet, roomId, question) {
+async function readSignedWin(host, keySet, roomId, question) {
   const ruling = await host.waitForRuling(roomId, question);
   const certificate = (await host.getCertificate(roomId, question)) ?? '';
   const { winner } = await verifyRuling(certificate, keySet, ruling);
-  const entry = ruling.ranking.find(({ player_id }) => player_id === winner);
-  return entry && { room_id: roomId, question, player_id: entry.player_id, flags: entry.flags, certificate };
+  return winner === null ? undefined : { room_id: roomId, question, player_id: winner, certificate };
 }
 
 /**
- * @param {unknown} error
- * @returns {undefined}
+ * @param {string} code
+ * @returns {(error: unknown) => undefined}
  */
-export function ignoreDeletedRoom(error) {
-  if (!(error instanceof HostApiError) || error.code !== 'room_deleted') throw error;
+export function ignoreErrorCode(code) {
+  return (error) => {
+    if (!(error instanceof HostApiError) || error.code !== code) throw error;
+  };
 }

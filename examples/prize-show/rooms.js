@@ -1,13 +1,17 @@
 import { setTimeout as sleep } from 'node:timers/promises';
-import { ignoreDeletedRoom } from './payouts.js';
+import { ignoreErrorCode, settleHeldPayouts } from './payouts.js';
+import { listReviews } from './reviews.js';
 /** @import { HostClient, QuestionBody } from '@fairbuzz/host-client' */
 /** @import { Ledger } from './ledger.js' */
+/** @import { ReviewQueue } from './reviews.js' */
 
 const POLL_INTERVAL_MS = 1000;
 
 /**
- * The optional fields stand in for a moderator's decisions after the ruling.
- * @typedef {{body: QuestionBody, void_reason?: string, disqualified?: string[], banned?: string[]}} QuestionPlan
+ * The optional fields stand in for a moderator's decisions after the ruling. `rebound` means that the first to buzz
+ * answered wrongly, so that the next question is for the others.
+ * @typedef {{body: QuestionBody, void_reason?: string, disqualified?: string[], banned?: string[],
+ *   rebound?: boolean}} QuestionPlan
  */
 
 /** @typedef {{id: string, prize_cents: number, rooms: {players: string[], questions: QuestionPlan[]}[]}} Show */
@@ -17,55 +21,99 @@ const POLL_INTERVAL_MS = 1000;
  * @param {HostClient} host
  * @param {Show} show
  * @param {Ledger} ledger
+ * @param {ReviewQueue} reviewQueue
  */
-export async function runShow(host, show, ledger) {
-  const results = await Promise.all(show.rooms.map((_, roomIndex) => playRoom(host, show, roomIndex)));
+export async function runShow(host, show, ledger, reviewQueue) {
+  const results = await Promise.all(
+    show.rooms.map(async ({ players, questions }, roomIndex) => {
+      const room = await host
+        .createRoom({ name: show.id, idempotency_key: `${show.id}:${roomIndex}` })
+        .then(({ room_id }) => host.getRoom(room_id))
+        .catch(ignoreErrorCode('room_deleted'));
+      if (room && !room.closed && !ledger.paidRoomIds.has(room.room_id)) {
+        try {
+          if (room.last_question === 0) await invitePlayers(host, room.room_id, roomIndex, players);
+          await playQuestions(host, room.room_id, questions);
+          await waitUntil(() => applyDecisions(host, room.room_id, reviewQueue));
+          await host.closeRoom(room.room_id);
+        } catch (error) {
+          ignoreErrorCode('room_closed')(error); // By a moderator or by retention.
+        }
+      }
+      return room?.room_id;
+    }),
+  );
   const roomIds = results.filter((roomId) => roomId !== undefined);
-  await waitUntil(() => roomIds.every((roomId) => ledger.paidRoomIds.has(roomId)));
+  await waitUntil(() => {
+    settleHeldPayouts(ledger, reviewQueue);
+    return ledger.heldPayouts.size === 0 && roomIds.every((roomId) => ledger.paidRoomIds.has(roomId));
+  });
   await Promise.all(roomIds.map((roomId) => host.deleteRoom(roomId)));
 }
 
+/** A restored room takes no players, questions or bans, but can be judged and closed. */
+const ignoreRestoredRoom = ignoreErrorCode('room_read_only');
+
 /**
  * @param {HostClient} host
- * @param {Show} show
+ * @param {string} roomId
  * @param {number} roomIndex
- * @returns {Promise<string | undefined>} The closed room's ID, or `undefined` if an earlier run deleted it.
+ * @param {string[]} playerIds
  */
-async function playRoom(host, show, roomIndex) {
-  const { players, questions } = show.rooms[roomIndex];
-  const room = await host
-    .createRoom({ name: show.id, idempotency_key: `${show.id}:${roomIndex}` })
-    .then(({ room_id }) => host.getRoom(room_id))
-    .catch(ignoreDeletedRoom);
-  if (!room) return undefined;
-  const roomId = room.room_id;
-
-  if (!room.closed) {
-    if (room.last_question === 0) {
-      for (const grant of await host.createTokens(roomId, players)) {
-        const joinUrl = `${host.url}/play#token=${grant.token}`;
-        console.log(JSON.stringify({ room_index: roomIndex, player_id: grant.player_id, join_url: joinUrl }));
-      }
-      await waitUntil(async () => (await host.getRoom(roomId)).player_count >= players.length);
-    }
-    for (const [index, plan] of questions.entries()) await playQuestion(host, roomId, index + 1, plan);
-    await host.closeRoom(roomId);
+async function invitePlayers(host, roomId, roomIndex, playerIds) {
+  const grants = (await host.createTokens(roomId, playerIds).catch(ignoreRestoredRoom)) ?? [];
+  for (const grant of grants) {
+    const joinUrl = `${host.url}/play#token=${grant.token}`;
+    console.log(JSON.stringify({ room_index: roomIndex, player_id: grant.player_id, join_url: joinUrl }));
   }
-  return roomId;
+  await waitUntil(async () => {
+    const room = await host.getRoom(roomId);
+    return room.closed || room.player_count >= grants.length;
+  });
 }
 
 /**
  * @param {HostClient} host
  * @param {string} roomId
- * @param {number} question
- * @param {QuestionPlan} plan
+ * @param {QuestionPlan[]} plans
  */
-async function playQuestion(host, roomId, question, { body, void_reason, disqualified = [], banned = [] }) {
-  await host.openQuestion(roomId, question, body);
-  await host.waitForRuling(roomId, question, { limit: 1 });
-  if (void_reason) await host.voidQuestion(roomId, question, void_reason);
-  for (const playerId of disqualified) await host.disqualifyPlayer(roomId, question, playerId, 'Broke the rules');
-  for (const playerId of banned) await host.banPlayer(roomId, playerId, 'Broke the rules');
+async function playQuestions(host, roomId, plans) {
+  /** @type {string[]} */
+  let wrongPlayerIds = [];
+  for (const [index, { body, void_reason, disqualified = [], banned = [], rebound }] of plans.entries()) {
+    const question = index + 1;
+    const exclusion = wrongPlayerIds.length > 0 && {
+      excluded_players: [...(body.excluded_players ?? []), ...wrongPlayerIds],
+    };
+    const opened = await host.openQuestion(roomId, question, { ...body, ...exclusion }).catch(ignoreRestoredRoom);
+    if (!opened && question > (await host.getRoom(roomId)).last_question) return;
+    const { winner } = await host.waitForRuling(roomId, question, { limit: 1 });
+    // Without the void, the wrong answer would win. A disqualification would pay the runner-up, who has not answered.
+    if (rebound) await host.voidQuestion(roomId, question, 'The first to buzz answered wrongly');
+    if (!rebound) wrongPlayerIds = [];
+    else if (winner !== null) wrongPlayerIds.push(winner);
+    if (void_reason) await host.voidQuestion(roomId, question, void_reason);
+    for (const playerId of disqualified) await host.disqualifyPlayer(roomId, question, playerId, 'Broke the rules');
+    for (const playerId of banned) await host.banPlayer(roomId, playerId, 'Broke the rules').catch(ignoreRestoredRoom);
+  }
+}
+
+/**
+ * Disqualifies each rejected winner, so that the next player wins and is checked in turn.
+ * @param {HostClient} host
+ * @param {string} roomId
+ * @param {ReviewQueue} reviewQueue
+ * @returns {Promise<boolean>} Whether every doubtful winner is approved, or the room is closed already.
+ */
+async function applyDecisions(host, roomId, reviewQueue) {
+  let isApproved = true;
+  for (const review of await listReviews(host, roomId)) {
+    const decision = reviewQueue.requestDecision(review);
+    if (decision === 'reject')
+      await host.disqualifyPlayer(roomId, review.question, review.player_id, 'Rejected in review');
+    isApproved &&= decision === 'approve';
+  }
+  return isApproved || (await host.getRoom(roomId)).closed;
 }
 
 /** @param {() => boolean | Promise<boolean>} predicate */

@@ -1,5 +1,5 @@
 import { execFileSync } from 'node:child_process';
-import { cpSync } from 'node:fs';
+import { cpSync, existsSync, readdirSync, readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { pathToFileURL } from 'node:url';
 import { REPOSITORY_DIRECTORY } from '../browser/support/cluster.js';
@@ -54,4 +54,16 @@ export function installExample(workDirectory) {
  */
 export function runCommand(directory, command, ...args) {
   return execFileSync(command, args, { cwd: directory, encoding: 'utf8', stdio: 'pipe' }).trim();
+}
+
+/**
+ * @param {string} stateDirectory
+ * @returns {import('../../../examples/prize-show/reviews.js').Review[]}
+ */
+export function listPendingReviews(stateDirectory) {
+  const directory = join(stateDirectory, 'reviews');
+  const names = new Set(existsSync(directory) ? readdirSync(directory) : []);
+  return [...names]
+    .filter((name) => name.endsWith('.json') && !names.has(name.replace('.json', '.decision')))
+    .map((name) => JSON.parse(readFileSync(join(directory, name), 'utf8')));
 }

@@ -10,8 +10,9 @@ import { createInterface } from 'node:readline';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { readTransactions } from '../../../examples/prize-show/ledger.js';
+import { ReviewQueue } from '../../../examples/prize-show/reviews.js';
 import { Cluster, REPOSITORY_DIRECTORY } from '../browser/support/cluster.js';
-import { installExample, runCommand } from './installation.js';
+import { installExample, listPendingReviews, runCommand } from './installation.js';
 /** @import { Player } from '../../sdk/index.js' */
 
 const ROOM_COUNT = 200;
@@ -36,7 +37,9 @@ const ROOMS = Array.from({ length: ROOM_COUNT }, (_, index) => ROOM_VARIANTS[ind
 const workDirectory = mkdtempSync(join(tmpdir(), 'fairbuzz-example-'));
 after(() => rmSync(workDirectory, { recursive: true }));
 const exampleDirectory = installExample(workDirectory);
-const ledgerPath = join(exampleDirectory, 'state/ledger.jsonl');
+const stateDirectory = join(exampleDirectory, 'state');
+const ledgerPath = join(stateDirectory, 'ledger.jsonl');
+const reviewQueue = new ReviewQueue(stateDirectory);
 const { resolve: resolvePackage } = createRequire(join(exampleDirectory, 'main.js'));
 /** @type {typeof import('../../sdk/index.js')} */
 const { joinRoom } = await import(resolvePackage('@fairbuzz/sdk'));
@@ -122,6 +125,7 @@ async function playShow(cluster, signal) {
   async function waitUntil(predicate) {
     while (!predicate()) {
       assert.equal(backend.exitCode, null, 'the backend exited');
+      for (const { review_id } of listPendingReviews(stateDirectory)) reviewQueue.saveDecision(review_id, 'approve');
       await sleep(5, undefined, { signal });
     }
   }

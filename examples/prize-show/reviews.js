@@ -1,0 +1,100 @@
+import { createHash } from 'node:crypto';
+import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+/** @import { HostClient, Outcome } from '@fairbuzz/host-client' */
+
+/**
+ * A win that a person must check. `review_id` hashes the other fields, so a new concern needs a new decision.
+ * @typedef {{review_id: string, room_id: string, question: number, player_id: string, concerns: string[]}} Review
+ */
+
+/**
+ * Returns a review for each doubtful winner of a room whose questions are all ruled.
+ * @param {HostClient} host
+ * @param {string} roomId
+ * @returns {Promise<Review[]>}
+ */
+export async function listReviews(host, roomId) {
+  const bannedIds = new Set();
+  for await (const player of host.listPlayers(roomId))
+    if (player.presence === 'banned') bannedIds.add(player.player_id);
+  const reviews = [];
+  for await (const { question, outcome } of host.listQuestions(roomId)) {
+    if (!outcome?.winner) continue;
+    const concerns = listConcerns(outcome, bannedIds.has(outcome.winner));
+    const subject = { room_id: roomId, question, player_id: outcome.winner, concerns };
+    const reviewId = createHash('sha256').update(JSON.stringify(subject)).digest('hex').slice(0, 16);
+    if (concerns.length > 0) reviews.push({ review_id: reviewId, ...subject });
+  }
+  return reviews;
+}
+
+/**
+ * A concern is no proof: a failover flags honest players too.
+ * @param {Outcome} outcome
+ * @param {boolean} isWinnerBanned
+ */
+function listConcerns(outcome, isWinnerBanned) {
+  return [
+    ...outcome.winner_flags,
+    ...(outcome.winner_verified ? [] : ['unverified']),
+    ...(isWinnerBanned ? ['banned'] : []),
+    ...(outcome.judgements_may_be_missing ? ['judgements_may_be_missing'] : []),
+    ...(outcome.late_winners ?? []).map(({ player_id }) => `late_winner:${player_id}`),
+  ];
+}
+
+/** Stands in for a moderators' work queue. Each review is one file, and its decision another. */
+export class ReviewQueue {
+  #directory;
+  #announcedIds = new Set();
+
+  /** @param {string} stateDirectory */
+  constructor(stateDirectory) {
+    this.#directory = join(stateDirectory, 'reviews');
+  }
+
+  /**
+   * Queues `review` unless it is decided.
+   * @param {Review} review
+   * @returns {string | undefined} `approve` or `reject`, once decided.
+   */
+  requestDecision(review) {
+    const decision = this.#readDecision(review.review_id);
+    if (!decision && !this.#announcedIds.has(review.review_id)) {
+      this.#announcedIds.add(review.review_id);
+      mkdirSync(this.#directory, { recursive: true });
+      replaceFile(join(this.#directory, `${review.review_id}.json`), JSON.stringify(review));
+      console.warn(`Held for review: ${JSON.stringify(review)}`);
+    }
+    return decision;
+  }
+
+  /**
+   * @param {string} reviewId
+   * @param {'approve' | 'reject'} decision
+   */
+  saveDecision(reviewId, decision) {
+    if (!existsSync(join(this.#directory, `${reviewId}.json`)))
+      throw new Error(`${this.#directory} has no review_id=${reviewId}`);
+    const firstDecision = this.#readDecision(reviewId) ?? decision;
+    if (firstDecision !== decision) throw new Error(`review_id=${reviewId} already has the decision ${firstDecision}`);
+    replaceFile(join(this.#directory, `${reviewId}.decision`), decision);
+  }
+
+  /** @param {string} reviewId */
+  #readDecision(reviewId) {
+    const path = join(this.#directory, `${reviewId}.decision`);
+    return existsSync(path) ? readFileSync(path, 'utf8') : undefined;
+  }
+}
+
+/**
+ * Replaces a file atomically.
+ * @param {string} path
+ * @param {string} text
+ */
+export function replaceFile(path, text) {
+  writeFileSync(`${path}.tmp`, text, { flush: true });
+  renameSync(`${path}.tmp`, path);
+}
