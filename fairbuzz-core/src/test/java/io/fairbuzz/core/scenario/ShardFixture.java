@@ -38,6 +38,7 @@ final class ShardFixture implements ReplicaEnvironment {
 
     long now = 1_000_000_000;
     boolean commitsHeld;
+    int maxSeatCount = Integer.MAX_VALUE;
     int lateWinnerCount;
     int protocolVersion = Integer.MAX_VALUE;
     int stepPlayerCount = ReplicaEnvironment.super.getStepPlayerCount();
@@ -297,5 +298,10 @@ final class ShardFixture implements ReplicaEnvironment {
     @Override
     public int getProtocolVersion() {
         return protocolVersion;
+    }
+
+    @Override
+    public double getSeatBudgetUsage() {
+        return (double) replica.getState().getSeatCount() / maxSeatCount;
     }
 }
