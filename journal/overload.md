@@ -87,3 +87,16 @@ gateway had noted pauses of 1 s or more. Each server's network interfaces had dr
 below the sockets of a machine whose gateway knew that it was starved, and the player was charged for it. Time in which
 a loop lacks CPU no longer counts against awaited players, up to 10 s for each prompt. A scenario test shows that; **the
 16-server run was not repeated**.
+
+## Seats
+
+225,000 visitors who closed the page filled a 128 MiB heap, since each seat was kept for 5 minutes. A limit alone would let one
+room's visitors keep everybody else out for that long. So above half of the budget, a seat is released as soon as its
+disconnected player is no longer awaited, and only a full budget refuses seats. The budget counts all replicas of a node
+together: divided among them, it would limit one large room. It is checked on the primary's node only.
+
+## Reads of an unavailable shard
+
+120 pollers of a shard without a majority held every bulk slot for their 3 s of retries, and delayed other shards by 17 s.
+A share of the slots for each shard fails once a few shards are down. Now each shard has its own queue, and a read gives up its
+shared slot after 100 ms. In one run of the same test, a healthy shard's outcome took 33 ms, and 1,000 tokens took 104 ms.
