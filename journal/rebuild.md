@@ -21,3 +21,9 @@ One run without a limit copied 82 MiB/s in three rounds (80 ms against 79 ms), b
 
 Reading the library before this measurement showed that the throttle charged 256 KB for each chunk, while the library sent
 its default of 128 KB. That limited copies to half of `cluster.rebuild_mib_per_s`. All runs above have the fix.
+
+## After `recover`
+
+With two of three nodes lost, the survivor led alone, but its shards were never rebuilt: the planner required a live majority
+of the replicas in the map, which `recover` does not change. A reported leader now suffices. The target can still name a lost
+node, so the leader first adds the live ones; otherwise one replacement would stay empty until a second arrived.

@@ -23,3 +23,26 @@ replica leaves a marker file, because a supervisor's restart would otherwise let
 **A failed fsync.** Linux marks the unwritten pages clean, so the restarted node read them and its own fsync wrote nothing.
 The last segment, about 2 MB at most, is now copied to a new file at open. Writing in place would depend on how each file system
 treats blocks after a failed writeback. The test zeroes the old inode after the open; no real device error was injected.
+
+## Stored values
+
+**Problem.** The count hid a real difference. Release 0.1.0 stored no roster, so after an upgrade each replica listed only the
+players who joined after its own snapshot: 53 to 140 of 600 rooms differed in four runs.
+
+| Design (only the last was built) | Verdict |
+|---|---|
+| A sum over all values, updated at each write | A read before each write on the commit path, and a full scan to start |
+| A chain over the writes | Misses what is already stored, which was this defect |
+| A checkpoint entry names a key, and each replica hashes the next 64 KiB of a view on another thread | Nothing for each write |
+
+It took 82 to 111 ms of CPU on each node in about a minute of writes to three shards. A shard that writes all day covers
+1.2 GB of its store, so a difference in a large store can take days to show. The hash omits deleted rooms, and re-encodes the
+values whose bytes depend on whether 0.1.0 wrote them. Leaders write such entries only at protocol version 3.
+
+Turning it on alone could stop nodes of clusters that 0.2.0 had migrated, so the primary first logs its roster once and all
+replicas adopt it. An upgrade from 0.1.0 through 0.2.0 and then one node at a time ended with 0 differences and no exit. Without
+that step, the digest found the difference, and `status` reported it. A first version of this experiment passed either way:
+0.2.0 had taken no snapshot, so the new release still loaded those of 0.1.0.
+
+The primary's list may be the shorter one; a union would need a proposal from
+every replica, including those that are down. A direct upgrade from 0.1.0 also recovers players from their departure records.
