@@ -8,6 +8,7 @@ import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.timing.DelayEstimator;
 import io.fairbuzz.core.timing.Timeouts;
+import io.fairbuzz.loadtest.history.Interruption;
 import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.protocol.player.ServerMessage;
@@ -45,6 +46,9 @@ final class AnswerRecorder {
     private boolean passSent;
     private boolean promptedOnOneConnection;
     private boolean awaitingReply;
+    /** When the session ended that was still resending the answer, or 0. */
+    private long abandonedAt;
+
     private PlayerOutcome hostOutcome;
     private AnswerEvidence evidence;
 
@@ -73,6 +77,7 @@ final class AnswerRecorder {
 
     /** A new session of a player who has not responded is owed the prompt again. */
     void recordSessionEnd() {
+        abandonedAt = awaitingReply ? simulator.getTime() : abandonedAt;
         awaitingReply = false;
         if (question.record.ruledAt == 0) {
             record.newSession = true;
@@ -161,6 +166,14 @@ final class AnswerRecorder {
     void completeRecord() {
         Check.P3_EVERY_ANSWER_GETS_A_REPLY.require(!awaitingReply, this::toString);
         record.replyAbandoned = true;
+        if (abandonedAt != 0
+                && abandonedAt < question.record.ruledAt
+                && "late".equals(record.reply)
+                && !question.listFaults().isEmpty()) {
+            // A faulty node held the only copy, because the player ended the session that would have resent it.
+            player.record.interruptions.add(
+                    new Interruption(Interruption.Cause.ABSENCE, abandonedAt, abandonedAt + 1, 0, 0));
+        }
 
         record.alsoPassed = record.answered && passSent;
         long sentAt = question.record.sentAt;
