@@ -49,7 +49,7 @@ final class Readiness {
     }
 
     /** Rooms stay on their shards, so those created before an added node has one would leave it idle. */
-    private static boolean isAwaitingShard(String nodeId, ClusterConfig config, ClusterMap map) {
+    static boolean isAwaitingShard(String nodeId, ClusterConfig config, ClusterMap map) {
         List<Assignment> writableShards = map.getAssignments().stream()
                 .filter(assignment -> !assignment.isControlGroup() && !assignment.readOnly())
                 .toList();

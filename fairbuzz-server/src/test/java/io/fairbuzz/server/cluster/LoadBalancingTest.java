@@ -169,6 +169,20 @@ class LoadBalancingTest {
     }
 
     @Test
+    void keepsAnAddedNodeUnreadyUntilItHasAShard() {
+        cluster.addNodes(1, Integer.MAX_VALUE, 1);
+        cluster.protocolVersions.put("n17", 3);
+
+        cluster.runSeconds(1);
+        assertThat(Readiness.isAwaitingShard("n17", cluster.config, cluster.map))
+                .isTrue();
+        assertThat(Readiness.isAwaitingShard("n1", cluster.config, cluster.map)).isFalse();
+        cluster.runSeconds(3);
+        assertThat(Readiness.isAwaitingShard("n17", cluster.config, cluster.map))
+                .isFalse();
+    }
+
+    @Test
     void reportsSlowDisks() {
         cluster.logSyncMillis = 1_300;
         cluster.runSeconds(1);
