@@ -23,7 +23,7 @@ void main(String[] arguments) throws Exception {
     var opening = new OpenedQuestion().roomId(otherRoomId).question(1);
     var bulk = new BulkOpenRequest().addRoomsItem(opening).body(question);
     assertEqual(api.openQuestions(bulk).getResults().getFirst().getStatus(), 201);
-    assertEqual(api.createTokens(roomId, new TokenRequest().addPlayerIdsItem("ed")).getTokens().size(), 1);
+    assertEqual(api.createTokens(roomId, new TokenRequest().addPlayerIdsItem("ed"), null).getTokens().size(), 1);
 
     api.openQuestion(roomId, 1, question);
     assertEqual(api.getRuling(roomId, 1, 0, null, null, null).getStatus(), Ruling.StatusEnum.COLLECTING);
@@ -39,12 +39,12 @@ void main(String[] arguments) throws Exception {
     assertEqual(api.listQuestions(roomId, null, null).getQuestions().getFirst().getOutcome().getVoided(), true);
     assertEqual(api.getCertificate(roomId, 1).getCertificate().isEmpty(), false);
 
-    api.banPlayer(roomId, "ana", reason);
+    api.banPlayer(roomId, "ana", reason, null);
     assertEqual(api.listPlayers(roomId, null, null).getPlayers().getFirst().getBanReason(), "test");
-    api.liftBan(roomId, "ana");
-    api.removePlayer(roomId, "bo");
-    api.closeRoom(roomId);
-    api.deleteRoom(otherRoomId);
+    api.liftBan(roomId, "ana", null);
+    api.removePlayer(roomId, "bo", null);
+    api.closeRoom(roomId, null);
+    api.deleteRoom(otherRoomId, null);
     assertEqual(api.listRooms(null, null).getNext(), null);
     for (String partition : api.listFeedPartitions().getPartitions()) {
         String cursor = api.readFeed(partition, null, null, null).getCursor();
