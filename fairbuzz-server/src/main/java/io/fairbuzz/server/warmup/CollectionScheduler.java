@@ -1,44 +1,40 @@
 package io.fairbuzz.server.warmup;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryUsage;
+import java.lang.ref.Reference;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Starts a garbage collection when a burst of allocation has ended. ZGC's own rules react to heap growth, so they start
- * it during a burst, when no core is free. The next burst then also reuses mapped pages, and causes no page faults.
+ * Collects the young generation while the node is quiet, so that the next burst fits into it. The collector by itself
+ * pauses when that space is full, which is nearly always during a burst.
  */
 public final class CollectionScheduler implements AutoCloseable {
-    private static final long SAMPLE_INTERVAL_MILLIS = 500;
+    private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
-    /** The heap growth between two samples that counts as a burst. */
-    private static final long MIN_BURST_BYTES = 10L << 20;
+    // In percent of the eden space.
+    private static final int MAX_QUIET_GROWTH_PERCENT = 4;
+    private static final int MIN_USED_PERCENT = 35;
 
-    /** A burst ends when the growth between two samples has fallen by this factor. */
-    private static final int BURST_END_FACTOR = 4;
-
-    private static final long MIN_GARBAGE_BYTES = 48L << 20;
+    private static final int FILLER_BYTES = 256 * 1024;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("gc-scheduler").daemon().factory());
+
     private long previousUsedBytes = Long.MAX_VALUE;
-
-    /** The used heap after the last collection, whatever started it. */
-    private long liveBytes;
-
-    private long peakGrowthBytes;
 
     CollectionScheduler() {}
 
-    /** The result does nothing under another collector, where {@link System#gc} stops all threads. */
+    /** The result does nothing under a concurrent collector, which has no eden space. */
     public static CollectionScheduler start() {
         CollectionScheduler scheduler = new CollectionScheduler();
-        if (ManagementFactory.getGarbageCollectorMXBeans().stream()
-                .anyMatch(collector -> collector.getName().startsWith("ZGC"))) {
-            scheduler.timer.scheduleWithFixedDelay(
-                    scheduler::sampleHeap, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        }
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().endsWith("Eden Space"))
+                .forEach(eden -> scheduler.timer.scheduleWithFixedDelay(
+                        () -> scheduler.sampleEden(eden), 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
         return scheduler;
     }
 
@@ -47,30 +43,28 @@ public final class CollectionScheduler implements AutoCloseable {
         timer.shutdownNow();
     }
 
-    /** Returns whether to collect now. The cost grows with the live heap, so the required garbage does too. */
-    boolean recordSample(long usedBytes) {
+    /** Returns whether to collect now. */
+    boolean recordSample(long usedBytes, long capacityBytes) {
         long growthBytes = usedBytes - previousUsedBytes;
         previousUsedBytes = usedBytes;
-        if (growthBytes < 0) {
-            liveBytes = usedBytes;
-        }
-        if (growthBytes * BURST_END_FACTOR > peakGrowthBytes) {
-            peakGrowthBytes = Math.max(peakGrowthBytes, growthBytes);
-            return false;
-        }
-        boolean burstEnded = peakGrowthBytes >= MIN_BURST_BYTES;
-        peakGrowthBytes = 0;
-        return burstEnded && usedBytes - liveBytes >= Math.max(MIN_GARBAGE_BYTES, liveBytes);
+        return growthBytes >= 0
+                && 100 * growthBytes <= MAX_QUIET_GROWTH_PERCENT * capacityBytes
+                && 100 * usedBytes >= MIN_USED_PERCENT * capacityBytes;
     }
 
-    private void sampleHeap() {
-        if (recordSample(readUsedBytes())) {
-            System.gc();
-            recordSample(readUsedBytes());
+    private void sampleEden(MemoryPoolMXBean eden) {
+        MemoryUsage usage = eden.getUsage();
+        if (recordSample(usage.getUsed(), usage.getCommitted())) {
+            fillEden(eden);
         }
     }
 
-    private static long readUsedBytes() {
-        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    /** The JVM has no call for a young collection alone, and {@link System#gc} would keep G1 from its mixed ones. */
+    static void fillEden(MemoryPoolMXBean eden) {
+        long peakBytes = 0;
+        for (long usedBytes = 0; usedBytes >= peakBytes; usedBytes = eden.getUsage().getUsed()) {
+            peakBytes = usedBytes;
+            Reference.reachabilityFence(new byte[FILLER_BYTES]);
+        }
     }
 }

@@ -2,36 +2,47 @@ package io.fairbuzz.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CollectionSchedulerTest {
     @Test
-    void collectsOnceAfterABurst() {
-        assertThat(findCollectingSamples(80, 81, 110, 150, 180, 182, 183, 184)).containsExactly(182);
+    void collectsOnceABurstHasEnded() {
+        assertThat(listCollections(5, 6, 30, 55, 57, 0, 1)).containsExactly(57);
     }
 
     @Test
-    void waitsUntilTheGarbageMatchesTheLiveHeap() {
-        assertThat(findCollectingSamples(100, 160, 161, 162, 222, 223, 100, 160, 161))
-                .containsExactly(223);
+    void collectsIdleGarbageBeforeItLeavesTooLittleForABurst() {
+        assertThat(listCollections(31, 33, 35)).containsExactly(35);
     }
 
     @Test
-    void leavesSteadyAllocationToTheCollector() {
-        assertThat(findCollectingSamples(80, 120, 160, 200, 240, 280)).isEmpty();
-        assertThat(findCollectingSamples(
-                        IntStream.range(80, 400).map(size -> size / 4 * 4).toArray()))
-                .isEmpty();
+    void doesNotCollectUnderLoadOrWithEnoughSpace() {
+        assertThat(listCollections(0, 20, 21, 22, 40, 60, 80, 99, 50, 70)).isEmpty();
     }
 
-    private static List<Integer> findCollectingSamples(int... usedMebibytes) {
+    @Test
+    void fillingEdenCausesACollection() {
+        long initialCount = countCollections();
+        CollectionScheduler.fillEden(ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().endsWith("Eden Space"))
+                .findFirst()
+                .orElseThrow());
+        assertThat(countCollections()).isGreaterThan(initialCount);
+    }
+
+    private static long countCollections() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
+    }
+
+    private static List<Integer> listCollections(int... usedPercents) {
         try (CollectionScheduler scheduler = new CollectionScheduler()) {
-            return IntStream.of(usedMebibytes)
-                    .filter(size -> scheduler.recordSample((long) size << 20))
-                    .boxed()
-                    .toList();
+            return IntStream.of(usedPercents).filter(used -> scheduler.recordSample(used, 100)).boxed().toList();
         }
     }
 }
