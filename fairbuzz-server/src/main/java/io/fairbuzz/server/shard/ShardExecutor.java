@@ -19,7 +19,7 @@ final class ShardExecutor implements Executor, AutoCloseable {
     private static final long MAX_GROUP_MICROS = 1_000;
 
     /** Delayed tasks share a wake-up on this grid. */
-    private static final long DELAY_GRID_MICROS = 250_000;
+    private static final long DELAY_GRID_MICROS = 500_000;
 
     /** Bounds the delay of the timers if a polling thread stalls. */
     private static final long POLL_TIMEOUT_MICROS = 100_000;

@@ -3,10 +3,10 @@ package io.fairbuzz.server.warmup;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
-import java.lang.ref.Reference;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Collects the young generation while the node is quiet, so that the next burst fits into it. The collector by itself
@@ -20,6 +20,9 @@ public final class CollectionScheduler implements AutoCloseable {
     private static final int MIN_USED_PERCENT = 35;
 
     private static final int FILLER_BYTES = 256 * 1024;
+
+    /** Keeps a compiler from removing the allocation. */
+    private static final AtomicReference<byte[]> FILLER = new AtomicReference<>();
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("gc-scheduler").daemon().factory());
@@ -62,9 +65,11 @@ public final class CollectionScheduler implements AutoCloseable {
     /** The JVM has no call for a young collection alone, and {@link System#gc} would keep G1 from its mixed ones. */
     static void fillEden(MemoryPoolMXBean eden) {
         long peakBytes = 0;
-        for (long usedBytes = 0; usedBytes >= peakBytes; usedBytes = eden.getUsage().getUsed()) {
+        for (long usedBytes = 0;
+                usedBytes >= peakBytes;
+                usedBytes = eden.getUsage().getUsed()) {
             peakBytes = usedBytes;
-            Reference.reachabilityFence(new byte[FILLER_BYTES]);
+            FILLER.set(new byte[FILLER_BYTES]);
         }
     }
 }

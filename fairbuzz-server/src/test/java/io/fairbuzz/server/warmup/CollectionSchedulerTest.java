@@ -42,7 +42,10 @@ class CollectionSchedulerTest {
 
     private static List<Integer> listCollections(int... usedPercents) {
         try (CollectionScheduler scheduler = new CollectionScheduler()) {
-            return IntStream.of(usedPercents).filter(used -> scheduler.recordSample(used, 100)).boxed().toList();
+            return IntStream.of(usedPercents)
+                    .filter(used -> scheduler.recordSample(used, 100))
+                    .boxed()
+                    .toList();
         }
     }
 }
