@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Sets each member's {@link Member#slowLevel} by comparing its lag with the cluster's median. The level rises after two
- * consecutive slow bursts. It falls by one after a hold time, which doubles whenever such a fall proves wrong, so a
+ * Sets each member's {@link Member#slowLevel} by comparing its lag with the cluster's median. The level rises when two of
+ * three bursts are slow. It falls by one after a hold time, which doubles whenever such a fall proves wrong, so a
  * permanently slow machine is retried ever less often. See journal/load-balance.md.
  */
 final class SlowNodeDetector {
@@ -16,9 +16,9 @@ final class SlowNodeDetector {
     private static final int MAX_LEVEL = 8;
 
     /** A burst is slow above this multiple of the median lag plus {@link #TOLERANCE_MILLIS}. */
-    private static final int SLOW_RATIO = 2;
+    private static final double SLOW_RATIO = 1.5;
 
-    private static final int TOLERANCE_MILLIS = 20;
+    private static final int TOLERANCE_MILLIS = 15;
 
     /** A leader transfer can disturb open questions, so it needs at least this lag. */
     private static final int MIN_LEADER_TRANSFER_LAG_MILLIS = 100;
@@ -29,8 +29,10 @@ final class SlowNodeDetector {
     private static final class NodeHistory {
         long lastSequence;
 
-        /** The previous burst's lag if that was slow, otherwise 0. */
-        int slowLagMillis;
+        /** The lag of each of the last two bursts if it was slow, otherwise 0. */
+        int lastSlowLagMillis;
+
+        int earlierSlowLagMillis;
 
         long ignoredUntilMillis;
         long holdStartMillis;
@@ -75,14 +77,16 @@ final class SlowNodeDetector {
     /** Returns the level after a burst with {@code lagMillis}. */
     private int judgeBurst(NodeHistory history, int level, int lagMillis, int medianMillis) {
         long nowMillis = heartbeats.getNowMillis();
-        int limitMillis = SLOW_RATIO * medianMillis + TOLERANCE_MILLIS;
-        if (nowMillis < history.ignoredUntilMillis || lagMillis <= limitMillis) {
-            history.slowLagMillis = 0;
+        int limitMillis = (int) (SLOW_RATIO * medianMillis) + TOLERANCE_MILLIS;
+        boolean slow = nowMillis >= history.ignoredUntilMillis && lagMillis > limitMillis;
+        int confirmedLagMillis = Math.min(lagMillis, Math.max(history.lastSlowLagMillis, history.earlierSlowLagMillis));
+        history.earlierSlowLagMillis = history.lastSlowLagMillis;
+        history.lastSlowLagMillis = slow ? lagMillis : 0;
+        if (!slow) {
             return level;
         }
         history.holdStartMillis = nowMillis;
-        int confirmedLagMillis = Math.min(lagMillis, history.slowLagMillis);
-        history.slowLagMillis = lagMillis;
+
         if (confirmedLagMillis <= limitMillis) {
             return level;
         }

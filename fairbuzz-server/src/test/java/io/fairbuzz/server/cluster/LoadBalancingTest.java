@@ -122,7 +122,7 @@ class LoadBalancingTest {
     void ignoresOneSlowBurstAndAnEquallySlowCluster() {
         fillNodes();
 
-        playRounds(10, nodeId -> nodeId.equals("n5") && roundCount % 2 == 0 ? 900 : 20);
+        playRounds(10, nodeId -> nodeId.equals("n5") && roundCount % 3 == 0 ? 900 : 20);
         playRounds(1, _ -> 20);
         playRounds(5, _ -> 900);
 
@@ -130,10 +130,19 @@ class LoadBalancingTest {
     }
 
     @Test
+    void detectsANodeThatIsSlowInEveryOtherBurst() {
+        fillNodes();
+
+        playRounds(4, nodeId -> nodeId.equals("n5") && roundCount % 2 == 0 ? 60 : 20);
+
+        assertThat(cluster.countPlayers("n5")).isLessThan(2 * SHARE / 3);
+    }
+
+    @Test
     void givesASlowNodeFewerPlayersAndRetriesItEverLessOften() {
         fillNodes();
         ToIntFunction<String> lagModel =
-                nodeId -> nodeId.equals("n5") && cluster.countPlayers(nodeId) > 0.65 * SHARE ? 95 : 20;
+                nodeId -> nodeId.equals("n5") && cluster.countPlayers(nodeId) > 0.65 * SHARE ? 85 : 20;
 
         playRounds(3, lagModel);
         assertThat(lagModel.applyAsInt("n5")).isEqualTo(20);
