@@ -8,73 +8,101 @@ import { join } from 'node:path';
 import { expect } from '@playwright/test';
 import { REPOSITORY_DIRECTORY, stopProcess } from './support/cluster.js';
 import { test } from './support/fixtures.js';
-import { listenOnFreePort } from './support/link-proxy.js';
+import { LinkProxy, listenOnFreePort } from './support/link-proxy.js';
 import { PlayerPage } from './support/player-page.js';
 
-test.use({ ignoreHTTPSErrors: true });
-
-test('the faster player wins when their node pauses behind nginx', async ({
-  browserName,
-  page,
-  cluster,
-  room,
-  joinPlayer,
-}) => {
-  test.skip(browserName !== 'chromium', 'Playwright cannot make Firefox accept the certificate.');
-  const { primary } = await room.fetchStatus();
-  const [pausedNode] = cluster.nodes.filter((node) => node.node_id === primary);
-  const [healthyNode] = cluster.nodes.filter((node) => node !== pausedNode);
-  const portProbe = createServer();
-  const address = `127.0.0.1:${await listenOnFreePort(portProbe)}`;
-  await once(portProbe.close(), 'close');
-  const directory = mkdtempSync(join(tmpdir(), 'fairbuzz-nginx-'));
-  const nodeAddresses = cluster.nodes.map((node) => new URL(node.http_url).host);
-  const nginx = startNginx(directory, address, nodeAddresses);
-  try {
-    // Has the effect of the client.url settings that nginx.conf describes.
-    await page.addInitScript(
-      ({ address, nodeAddresses }) => {
-        /** @type {(url: unknown) => string} */
-        const mapUrl = (url) =>
-          nodeAddresses.reduce(
-            (text, host, index) => text.replace(`://${host}/`, `s://${address}/n${index + 1}/`),
-            String(url),
-          );
-        const directFetch = fetch;
-        globalThis.fetch = (url, options) => directFetch(mapUrl(url), options);
-        globalThis.WebSocket = class extends WebSocket {
-          /** @param {string | URL} url */
-          constructor(url) {
-            super(mapUrl(url));
-          }
-        };
-      },
-      { address, nodeAddresses },
-    );
-    const fast = await PlayerPage.create(page);
-    const joinUrl = await room.createJoinUrl('fast', `https://${address}/${primary}`);
-    await expect(() => fast.joinRoom(joinUrl)).toPass();
-    expect(fast.socketUrls).toEqual([`wss://${address}/${primary}/v1/play`]);
-    const slow = await joinPlayer('slow', healthyNode.http_url);
-    await room.openQuestion({ answer_window_ms: 10_000, close_after: { answer_count: 1, trailing_ms: 0 } });
-    await fast.buzzer.hover();
-
-    process.kill(pausedNode.pid, 'SIGSTOP');
-    await page.waitForTimeout(300);
-    await fast.buzzer.click();
-    await slow.page.waitForTimeout(1200);
-    await slow.page.keyboard.press(' '); // The buzzer is gone if the faster answer has arrived by now.
-
-    await expect(fast.outcome).toContainText('You won!', { timeout: 30_000 });
-    await expect(fast.connection).toHaveText('Connected');
-    expect(fast.socketUrls.length).toBeGreaterThan(1);
-    expect(slow.sentMessages.some(({ type }) => type === 'answer' || type === 'pass')).toBe(true);
-  } finally {
-    process.kill(pausedNode.pid, 'SIGCONT');
-    await stopProcess(nginx);
-    rmSync(directory, { recursive: true });
-  }
+// With Playwright's ignoreHTTPSErrors, Chromium would open each connection twice, unlike with a trusted certificate.
+test.use({
+  launchOptions: [
+    async ({ launchOptions, browserName }, use) => {
+      const args = [...(launchOptions.args ?? []), '--ignore-certificate-errors'];
+      await use(browserName === 'chromium' ? { ...launchOptions, args } : launchOptions);
+    },
+    { scope: 'worker' },
+  ],
 });
+
+const RECONNECT_ALLOWANCE_MS = 8200;
+
+for (const { signal, roundTripMs } of [
+  { signal: 'SIGSTOP', roundTripMs: 0 },
+  { signal: 'SIGSTOP', roundTripMs: 900 },
+  { signal: 'SIGKILL', roundTripMs: 900 },
+]) {
+  test(`the faster player wins on a ${roundTripMs} ms link after ${signal} of their node behind nginx`, async ({
+    browserName,
+    page,
+    cluster,
+    room,
+    joinPlayer,
+  }) => {
+    test.skip(browserName !== 'chromium', 'Playwright cannot make Firefox accept the certificate.');
+    const { primary } = await room.fetchStatus();
+    const [failedNode] = cluster.nodes.filter((node) => node.node_id === primary);
+    const [healthyNode] = cluster.nodes.filter((node) => node !== failedNode);
+    const portProbe = createServer();
+    const nginxAddress = `127.0.0.1:${await listenOnFreePort(portProbe)}`;
+    await once(portProbe.close(), 'close');
+    const directory = mkdtempSync(join(tmpdir(), 'fairbuzz-nginx-'));
+    const nodeAddresses = cluster.nodes.map((node) => new URL(node.http_url).host);
+    const nginx = startNginx(directory, nginxAddress, nodeAddresses);
+    const link = new LinkProxy();
+    await link.start(`https://${nginxAddress}`);
+    const address = new URL(link.origin).host;
+    try {
+      // Has the effect of the client.url settings that nginx.conf describes.
+      await page.addInitScript(
+        ({ address, nodeAddresses }) => {
+          /** @type {(url: unknown) => string} */
+          const mapUrl = (url) =>
+            nodeAddresses.reduce(
+              (text, host, index) => text.replace(`://${host}/`, `s://${address}/n${index + 1}/`),
+              String(url),
+            );
+          const directFetch = fetch;
+          globalThis.fetch = (url, options) => directFetch(mapUrl(url), options);
+          globalThis.WebSocket = class extends WebSocket {
+            /** @param {string | URL} url */
+            constructor(url) {
+              super(mapUrl(url));
+            }
+          };
+        },
+        { address, nodeAddresses },
+      );
+      const fast = await PlayerPage.create(page);
+      const joinUrl = await room.createJoinUrl('fast', `https://${address}/${primary}`);
+      await expect(() => fast.joinRoom(joinUrl)).toPass();
+      expect(fast.socketUrls).toEqual([`wss://${address}/${primary}/v1/play`]);
+      const slow = await joinPlayer('slow', healthyNode.http_url);
+      await room.openQuestion({ answer_window_ms: 10_000, close_after: { answer_count: 1, trailing_ms: 0 } });
+      await fast.buzzer.hover();
+
+      link.oneWayDelayMs = roundTripMs / 2;
+      const failedAtMs = performance.now();
+      if (signal === 'SIGKILL') cluster.killNode(failedNode);
+      else process.kill(failedNode.pid, signal);
+      await page.waitForTimeout(300);
+      await fast.buzzer.click();
+      await slow.page.waitForTimeout(1200);
+      await slow.page.keyboard.press(' '); // The buzzer is gone if the faster answer has arrived by now.
+
+      await expect(slow.winner).toContainText('fast', { timeout: 30_000 });
+      const waitMs = performance.now() - failedAtMs;
+      expect(waitMs).toBeLessThan(RECONNECT_ALLOWANCE_MS);
+      await expect(fast.outcome).toContainText('You won!', { timeout: 30_000 });
+      await expect(fast.connection).toHaveText('Connected');
+      expect(fast.socketUrls.length).toBeGreaterThan(1);
+      expect(slow.sentMessages.some(({ type }) => type === 'answer' || type === 'pass')).toBe(true);
+    } finally {
+      link.stop();
+      if (signal === 'SIGKILL') await cluster.restartKilledNodes();
+      else process.kill(failedNode.pid, 'SIGCONT');
+      await stopProcess(nginx);
+      rmSync(directory, { recursive: true });
+    }
+  });
+}
 
 /**
  * @param {string} directory

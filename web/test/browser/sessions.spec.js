@@ -160,3 +160,14 @@ test('wall-clock steps of one hour during a question change no ranking', async (
   }
   expect((await room.waitForRuling()).ranking.map((entry) => entry.player_id)).toEqual(['ada', 'bo']);
 });
+
+test('a closed page is awaited only until its ordinary deadline', async ({ room, joinPlayer }) => {
+  const [ada] = [await joinPlayer('ada'), await joinPlayer('bo')];
+  await room.openQuestion({ answer_window_ms: 1500 });
+  const openedAtMs = performance.now();
+  await ada.page.goto('about:blank');
+  await room.waitForRuling();
+  expect(ada.sentMessages.map(({ type }) => type)).not.toContain('pass');
+  // Without close code 1001, the wait is a reconnect allowance of 8.2 s.
+  expect(performance.now() - openedAtMs).toBeLessThan(7000);
+});

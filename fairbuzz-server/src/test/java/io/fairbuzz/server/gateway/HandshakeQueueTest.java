@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -35,14 +36,19 @@ class HandshakeQueueTest {
         throttle.setServerChannel(serverChannel);
     }
 
+    @AfterEach
+    void releaseAlerts() {
+        closedChannels.forEach(EmbeddedChannel::releaseOutbound);
+    }
+
     @Test
     void startsReturningClientsFirstAndOthersInRandomOrder() {
         List<EmbeddedChannel> newChannels = connectNewClients(50);
         EmbeddedChannel returning = connectClient(createClientHello(PRE_SHARED_KEY, 8));
         assertThat(closedChannels).isEmpty();
         serverChannel.runPendingTasks();
-        assertThat(closedChannels.removeFirst()).isSameAs(returning);
-        assertThat(closedChannels)
+        assertThat(closedChannels.getFirst()).isSameAs(returning);
+        assertThat(closedChannels.subList(1, closedChannels.size()))
                 .containsExactlyInAnyOrderElementsOf(newChannels)
                 .isNotEqualTo(newChannels);
         assertThat(getOutcomeCount("started_new")).isEqualTo(50);
