@@ -140,11 +140,12 @@ export const FRAME_PROBES = {
     const game = await Game.create(host);
     const clients = await game.joinPlayers('wrong', 'correct', 'pastCutoff', 'atCutoff');
     await game.openQuestion({ correct_choices: ['b'], close_after: { answer_count: 1, trailing_ms: 1 } });
+    const announcedUs = [];
     for (const [index, reactionUs] of [1000, 5000, 6001, 6000].entries()) {
       const answer = createAnswer(await clients[index].readFrame('prompt'), reactionUs, {
         choice: index === 0 ? 'B' : 'b',
       });
-      if (index >= 2) assert.equal((await clients[index].readFrame('cutoff')).cutoff_us, 6000);
+      if (index >= 2) announcedUs.push((await clients[index].readFrame('cutoff')).cutoff_us);
       assert.equal(await clients[index].requestReply(answer), 'receipt');
     }
     const rulings = await Promise.all(clients.map((client) => client.readFrame('ruling')));
@@ -152,6 +153,9 @@ export const FRAME_PROBES = {
       rulings.map(({ you }) => you.status),
       ['ranked', 'ranked', 'unranked', 'ranked'],
     );
-    assert.equal(rulings[0].winner, 'correct');
+    assert.deepEqual([rulings[0].winner, rulings[0].cutoff_us], ['correct', 6000]);
+    const { evidence } = await game.readOutcome('correct');
+    const limitUs = Math.min(Math.max(6000, evidence.round_trip_us + 1000 * evidence.prompt_delay_ms), 1_005_000);
+    assert.deepEqual(announcedUs, [limitUs, limitUs]);
   },
 };

@@ -152,6 +152,7 @@ for (const input of ['pointer', 'Space']) {
     await room.openQuestion();
     const { page } = first;
     await expect(first.connection).toHaveText('Playing elsewhere');
+    await page.bringToFront();
     await page.focus('#rejoin');
     const { x = 0, y = 0, width = 0 } = (await page.locator('#rejoin').boundingBox()) ?? {};
     const point = /** @type {const} */ ([x + width / 2, y + 10]);
