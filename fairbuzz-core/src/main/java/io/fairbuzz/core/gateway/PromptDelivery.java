@@ -4,6 +4,7 @@ import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.ProbeEvidence;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.timing.AnswerTiming;
+import io.fairbuzz.core.timing.DelayFlags;
 import io.fairbuzz.core.timing.PathClock;
 import io.fairbuzz.core.timing.Timeouts;
 
@@ -75,7 +76,8 @@ final class PromptDelivery {
 
     void recordDisplay(long arrivedEarliest, long arrivedLatest) {
         displayed = true;
-        if (kind == Kind.SOLE) {
+        // While a prompt is delayed, the client may get and acknowledge it on a new connection.
+        if (kind == Kind.SOLE && question.getFanOutDelayMicros(sentLatest) <= DelayFlags.MAX_PROMPT_TRANSIT_MICROS) {
             prober.controlPings.limitRoundTrip(arrivedLatest - sentEarliest);
         }
         acknowledgedAt = Math.min(acknowledgedAt, arrivedLatest);
