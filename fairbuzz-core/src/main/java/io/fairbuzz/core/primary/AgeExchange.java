@@ -6,7 +6,9 @@ import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Gets the ages of open questions from the other replicas when this one cannot bound them, as after a restart. A delayed
@@ -17,7 +19,10 @@ final class AgeExchange {
     private static final long TAKEOVER_QUERY_INTERVAL_MICROS = 50_000;
 
     /** By then a follower that has just received an opening has heard of its commit. */
-    private static final long MAX_TAKEOVER_DELAY_MICROS = 600_000;
+    private static final long CATCH_UP_MICROS = 600_000;
+
+    /** A replica that has not replied by then is unreachable. */
+    private static final long MAX_TAKEOVER_DELAY_MICROS = 3_000_000;
 
     private final ReplicaEnvironment environment;
     private final ShardState state;
@@ -25,6 +30,9 @@ final class AgeExchange {
     private long nextQueryAt = Long.MIN_VALUE;
     /** The queries that a takeover still waits for. A count, unlike a deadline, is not used up by a pause. */
     private long takeoverQueryCount;
+
+    /** The replicas that have not replied since the takeover began. */
+    private final Set<String> silentReplicas = new HashSet<>();
 
     private boolean needsReadings = true;
 
@@ -36,6 +44,8 @@ final class AgeExchange {
 
     /** Call on election. The gateways replay their answers to a new primary at once, so it needs the ages first. */
     void startTakeover() {
+        silentReplicas.clear();
+        silentReplicas.addAll(environment.listOtherReplicas());
         needsReadings = true;
         takeoverQueryCount = lacksAges() && canQuery() ? MAX_TAKEOVER_DELAY_MICROS / TAKEOVER_QUERY_INTERVAL_MICROS : 0;
         nextQueryAt = Long.MIN_VALUE;
@@ -66,7 +76,7 @@ final class AgeExchange {
                 nodeId, new GatewayPacket.ClockReading(environment.getClockId(), environment.readClock()));
     }
 
-    void receiveReport(GatewayPacket.AgeReport report) {
+    void receiveReport(String nodeId, GatewayPacket.AgeReport report) {
         if (report.clockId() != environment.getClockId()) {
             return;
         }
@@ -78,6 +88,8 @@ final class AgeExchange {
         }
         if (!lacksAges()) {
             takeoverQueryCount = 0;
+        } else if (silentReplicas.remove(nodeId) && silentReplicas.isEmpty()) {
+            takeoverQueryCount = Math.min(takeoverQueryCount, CATCH_UP_MICROS / TAKEOVER_QUERY_INTERVAL_MICROS);
         }
     }
 

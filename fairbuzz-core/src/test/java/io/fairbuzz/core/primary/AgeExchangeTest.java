@@ -15,6 +15,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AgeExchangeTest {
     private static final String ROOM = "r0-0123456789abcdef";
@@ -95,7 +97,7 @@ class AgeExchangeTest {
         survivor.exchange.answerQuery("other", (GatewayPacket.AgeQuery) restarted.sentPackets.remove());
         trueTime += 200_000;
         assertThat(restarted.exchange.isDelayingTakeover()).isTrue();
-        restarted.exchange.receiveReport((GatewayPacket.AgeReport) survivor.sentPackets.remove());
+        restarted.exchange.receiveReport("other", (GatewayPacket.AgeReport) survivor.sentPackets.remove());
 
         long now = restarted.readClock();
         assertThat(restarted.exchange.isDelayingTakeover()).isFalse();
@@ -106,17 +108,21 @@ class AgeExchangeTest {
     @Test
     void reportForAnEarlierProcessIsIgnored() {
         survivor.exchange.answerQuery("other", new GatewayPacket.AgeQuery(3, 0));
-        restarted.exchange.receiveReport((GatewayPacket.AgeReport) survivor.sentPackets.remove());
+        restarted.exchange.receiveReport("other", (GatewayPacket.AgeReport) survivor.sentPackets.remove());
         assertThat(restarted.ages.countBoundedAges()).isZero();
     }
 
-    @Test
-    void takeoverProceedsWithoutAReply() {
+    @ParameterizedTest
+    @CsvSource({"true, 600000", "false, 3000000"})
+    void takeoverWaitsLongerForAReplicaThatHasNotReplied(boolean replies, long expectedMicros) {
         restarted.exchange.startTakeover();
-        for (; trueTime <= 600_000; trueTime += 10_000) {
+        if (replies) {
+            restarted.exchange.receiveReport("other", new GatewayPacket.AgeReport(2, 0, List.of()));
+        }
+        for (; restarted.exchange.isDelayingTakeover(); trueTime += 50_000) {
             restarted.exchange.sendDueQueries();
         }
-        assertThat(restarted.exchange.isDelayingTakeover()).isFalse();
+        assertThat(trueTime).isEqualTo(expectedMicros);
     }
 
     @Test
