@@ -22,6 +22,8 @@ final class DoubtRecorder {
     /** The last ping before a prompt that nothing has acknowledged, or -1. */
     private long pingIdBeforePrompt = -1;
 
+    private int promptedQuestion;
+
     DoubtRecorder(ClientSocket client) {
         this.client = client;
         simulator = client.node.cluster.simulator;
@@ -32,7 +34,8 @@ final class DoubtRecorder {
         if (message instanceof ServerMessage.Ping ping) {
             lastPingId = ping.id();
             awaitReply();
-        } else if (message instanceof ServerMessage.Prompt) {
+        } else if (message instanceof ServerMessage.Prompt prompt) {
+            promptedQuestion = prompt.question();
             pingIdBeforePrompt = lastPingId;
             awaitReply();
         }
@@ -45,7 +48,7 @@ final class DoubtRecorder {
         } else if (message instanceof ClientMessage.Answer answer && lastPongId < lastPingId) {
             client.player.getAnswer(answer.question()).arrivedBeforePong = true;
         }
-        if (!(message instanceof ClientMessage.Pong) || lastPongId > pingIdBeforePrompt) {
+        if (acknowledgesPrompt(message)) {
             pingIdBeforePrompt = -1;
         }
         if (lastPongId < lastPingId || pingIdBeforePrompt >= 0) {
@@ -77,6 +80,15 @@ final class DoubtRecorder {
     private boolean wasSilent(long fromAt, long toAt) {
         return overdueAt <= Math.min(toAt, closedAt)
                 || silences.stream().anyMatch(silence -> silence.startAt() <= toAt && silence.endAt() >= fromAt);
+    }
+
+    private boolean acknowledgesPrompt(ClientMessage message) {
+        return switch (message) {
+            case ClientMessage.Displayed displayed -> displayed.question() == promptedQuestion;
+            case ClientMessage.Answer answer -> answer.question() == promptedQuestion;
+            case ClientMessage.Pass pass -> pass.question() == promptedQuestion;
+            default -> lastPongId > pingIdBeforePrompt;
+        };
     }
 
     private void awaitReply() {
