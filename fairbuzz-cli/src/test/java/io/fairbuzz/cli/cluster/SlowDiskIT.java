@@ -39,7 +39,7 @@ class SlowDiskIT extends ClusterFixture {
     }
 
     @Test
-    void confirmsWritesOnEveryNodeAndReportsTheRisk() throws Exception {
+    void confirmsWritesReportsTheRiskAndElectsALeader() throws Exception {
         Path trigger = directory.resolve("delay-fsync");
         startNodesWithLibrary(LIBRARY_SOURCE.replace("%s", trigger.toString()));
         try (HostClient host = new HostClient(getClientOptions())) {
@@ -60,6 +60,13 @@ class SlowDiskIT extends ClusterFixture {
                                 .filter(risk -> risk.contains("durable write"))
                                 .count()
                         == 3);
+
+        processes.getFirst().destroyForcibly().onExit().join();
+        waitForStatus(
+                "new leaders",
+                status -> status.questionsCanRun()
+                        && !status.cached()
+                        && status.shards().stream().noneMatch(shard -> "n1".equals(shard.leader())));
     }
 
     private void startNodesWithLibrary(String source) throws Exception {
@@ -79,7 +86,7 @@ class SlowDiskIT extends ClusterFixture {
                     .start());
         }
         waitUntilHealthy(3);
-        // A vote takes several fsyncs, so no election can finish on these disks.
+        // The handover of the control group is an election, which takes many seconds on these disks.
         waitForStatus(
                 "the preferred control leader",
                 status -> status.controlMembers().getFirst().equals(status.controlLeader()));

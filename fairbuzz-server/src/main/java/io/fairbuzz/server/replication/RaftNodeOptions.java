@@ -17,7 +17,7 @@ final class RaftNodeOptions extends NodeOptions {
 
     private final RaftRequestSender requestSender;
     private final SegmentedLogStorage logStorage;
-    private final int stepDownTimeoutMillis;
+    private final ReplicationOptions options;
 
     RaftNodeOptions(
             RaftNode node,
@@ -28,8 +28,7 @@ final class RaftNodeOptions extends NodeOptions {
             RaftRequestSender requestSender)
             throws IOException {
         this.requestSender = requestSender;
-        ReplicationOptions options = context.options();
-        stepDownTimeoutMillis = options.getStepDownTimeoutMillis();
+        options = context.options();
         setFsm(stateMachine);
         // Used only while the log is empty, and then the recovery rule decides whether an election may start.
         setInitialConf(RaftNode.createConfiguration(initialMembers));
@@ -75,6 +74,10 @@ final class RaftNodeOptions extends NodeOptions {
 
     @Override
     public int getLeaderLeaseTimeoutMs() {
-        return stepDownTimeoutMillis;
+        return options.getStepDownTimeoutMillis();
+    }
+
+    int getVoteLifetimeMillis() {
+        return options.getVoteLifetimeMillis();
     }
 }

@@ -18,7 +18,7 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Runs the timers of all replicas on two threads, in place of the library's timing wheels, which wake every millisecond.
- * Loaded through {@code META-INF/services}.
+ * A task that waits for its node's lock, which a vote holds during an fsync, runs on another thread. Loaded through {@code META-INF/services}.
  */
 @SPI(priority = 1)
 public final class RaftTimers extends DefaultRaftTimerFactory {
@@ -27,6 +27,9 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
     /** The node for which the library is creating timers. */
     static final ScopedValue<RaftNode> STARTING_NODE = ScopedValue.newInstance();
+
+    /** Bound while the library schedules a task that must not run on {@link #SCHEDULER}. */
+    static final ScopedValue<Boolean> SCHEDULES_BLOCKING_TASKS = ScopedValue.newInstance();
 
     static final long SCHEDULER_GRID_NANOS =
             TimeUnit.MILLISECONDS.toNanos(ReplicationOptions.createDefault().getHeartbeatIntervalMillis());
@@ -65,6 +68,7 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
     /** Retries a split vote quickly, and backs off until the timeout also fits slow disks and networks. */
     @Override
     public Timer getVoteTimer(boolean shared, String name) {
+        RaftNode node = STARTING_NODE.get();
         AtomicLong lastElectionNanos = new AtomicLong(System.nanoTime());
         AtomicInteger attemptCount = new AtomicInteger();
         return new FailureTimer(_ -> {
@@ -74,6 +78,8 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
             }
             long minMillis =
                     MIN_VOTE_TIMEOUT_MILLIS << Math.min(attemptCount.getAndIncrement(), MAX_VOTE_TIMEOUT_DOUBLINGS);
+            // The timeout spans the candidate's write and then the voter's.
+            minMillis += 2 * node.estimateVoteWriteMillis();
             return ThreadLocalRandom.current().nextLong(minMillis, 2 * minMillis);
         });
     }
@@ -111,9 +117,11 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
                         if (PAUSE_DETECTOR.wasRecentlyPaused() && !isCancelled()) {
                             schedule(ThreadLocalRandom.current().nextLong(20, 100));
                         } else if (expired.complete(true)) {
-                            task.run(this);
+                            GroupExecutor.INSTANCE.submit(() -> {
+                                task.run(this);
+                                return this;
+                            });
                         }
-                        return this;
                     },
                     delayMillis,
                     TimeUnit.MILLISECONDS);
@@ -143,7 +151,8 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
             if (delayNanos > SCHEDULER_GRID_NANOS * 3 / 4) {
                 delayNanos = roundDelayToGrid(delayNanos);
             }
-            return SCHEDULER.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+            Runnable action = SCHEDULES_BLOCKING_TASKS.isBound() ? () -> GroupExecutor.INSTANCE.execute(task) : task;
+            return SCHEDULER.schedule(action, delayNanos, TimeUnit.NANOSECONDS);
         }
 
         @Override

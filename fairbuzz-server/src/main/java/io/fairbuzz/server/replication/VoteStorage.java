@@ -7,6 +7,7 @@ import io.fairbuzz.server.storage.ChecksummedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /** A replica's term and vote, with the checksum that the library's own file lacks. Any I/O error is fatal. */
@@ -18,6 +19,7 @@ final class VoteStorage implements RaftMetaStorage {
     private final BiConsumer<String, Throwable> onFatalError;
     private long term;
     private PeerId votedFor = PeerId.emptyPeer();
+    private volatile long lastWriteMillis;
 
     VoteStorage(Path file, BiConsumer<String, Throwable> onFatalError) throws IOException {
         this.file = file;
@@ -27,6 +29,11 @@ final class VoteStorage implements RaftMetaStorage {
             term = vote.term();
             votedFor.parse(vote.votedFor());
         }
+    }
+
+    /** Returns the duration of the last write. Thread-safe. */
+    long getLastWriteMillis() {
+        return lastWriteMillis;
     }
 
     @Override
@@ -59,12 +66,18 @@ final class VoteStorage implements RaftMetaStorage {
 
     @Override
     public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
+        if (newTerm == term && !votedFor.isEmpty() && candidate.isEmpty()) {
+            return true; // The library announces a term after RaftNode has stored it with a vote, which is never
+            // retracted.
+        }
+        long startNanos = System.nanoTime();
         try {
             ChecksummedFile.writeJson(file, new Vote(newTerm, candidate.toString()));
         } catch (IOException e) {
             onFatalError.accept("cannot write " + file, e);
             return false;
         }
+        lastWriteMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         term = newTerm;
         votedFor = candidate;
         return true;
