@@ -219,7 +219,7 @@ final class AnswerRecorder {
     private void checkEstimates() {
         long usualMicros = evidence.probes().usualRoundTripMicros();
         long maxRoundTripMicros =
-                2 * player.link.maxTransitMicros + (player.cheat == Cheat.NONE ? 0 : Cheat.HOLD_MICROS);
+                2 * player.link.getMaxTransitMicros() + (player.cheat == Cheat.NONE ? 0 : Cheat.HOLD_MICROS);
         // No prediction may exceed that of an estimator which saw the link's true extremes and no pause.
         DelayEstimator reference = new DelayEstimator();
         reference.addSample(0, 0, player.link.kind.minRoundTripMicros * 999 / 1000);

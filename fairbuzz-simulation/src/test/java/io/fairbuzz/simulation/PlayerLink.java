@@ -28,8 +28,9 @@ final class PlayerLink {
     final Kind kind;
     long stalledUntil;
 
-    /** The longest time that a frame has spent in the network, in either direction. */
-    long maxTransitMicros;
+    private long maxTransitMicros;
+    /** When each frame in the network was sent, oldest first. */
+    private final List<Long> sendTimes = new ArrayList<>();
 
     private final Simulator simulator;
     private final List<Interruption> stalls = new ArrayList<>();
@@ -49,6 +50,20 @@ final class PlayerLink {
         long resumedAt = stalledUntil + ClientSocket.MAX_RETRANSMIT_MICROS;
         stalls.add(Interruption.ofStall(startAt, resumedAt, resumedAt - startAt + kind.maxRoundTripMicros));
         return stalls.getLast();
+    }
+
+    void recordSend() {
+        sendTimes.add(simulator.getTime());
+    }
+
+    void recordDelivery(long sentAt) {
+        sendTimes.remove(Long.valueOf(sentAt));
+        maxTransitMicros = Math.max(maxTransitMicros, simulator.getTime() - sentAt);
+    }
+
+    /** Returns the longest time that a frame has spent in the network so far, in either direction. */
+    long getMaxTransitMicros() {
+        return Math.max(maxTransitMicros, sendTimes.isEmpty() ? 0 : simulator.getTime() - sendTimes.getFirst());
     }
 
     long sumStallMicros(long fromAt, long toAt) {
