@@ -3,7 +3,7 @@
 The policy itself is in [scenarios/reconnect](../scenarios/reconnect/README.md). Trials are on one shared 32-core machine
 with 3 nodes; a "900 ms link" charges 3 round trips for a handshake and one for the join.
 
-## Problems
+## Problems before 0.2.0
 
 The browser SDK and the Java client had separate policies, and the load tests exercised only Java's. The SDK's lost wins:
 
@@ -52,3 +52,33 @@ three runs are on successive commits. Every winner was right.
 
 A standby receives every prompt and ruling and sends every answer, so it doubles a player's cost in a burst. These trials
 did not measure that.
+
+## One attempt to each endpoint
+
+The policy above had eleven rules, and its duration depended on how many endpoints had failed, which the server had to guess.
+Since 0.3.0 a client dials them all within 1 s. A prototype did only that; these cases needed more.
+
+| Case | The prototype | Choice |
+|---|---|---|
+| A first join or a move on a 900 ms link | A handshake on every node, and the player lands anywhere | The first endpoint alone for 4 s. A hung first endpoint now costs a first join 4 s, not 1 s |
+| A reset connection | The least recently used endpoint, which is not the primary | The same endpoint first; the oldest healthy connection survives |
+| The limit of 3 connections | 4,529 evictions in 1,500 simulation seeds | A limit of 12: 12 evictions in 2,000 seeds. Closing the other joins at the first welcome could loop for ever against a primary that evicts the first |
+| An outage | 1.3 dials a second for each endpoint | Backoff up to 2 s. 3 s would exceed the allowance for a browser that probes on a 900 ms link |
+| One load-balancer URL | A paused node holds the only attempt for 8 s | A timeout from the last join's duration |
+| Browsers behind one address | Handshakes run in sequence, so a failed one costs 2.7 s | nginx passes it to another node. Chromium on a 900 ms link rejoined 4.1 s after SIGKILL and 5.5 s after SIGSTOP, in one run each |
+| OkHttp with an unreachable first address | Each attempt ends before OkHttp tries the second | One call for each address, 250 ms apart: a join in 0.6 s. A short connect timeout would add its length to every reconnect |
+
+The nginx test first lost both answers: no handshake finished in 8 s. It passed once Chromium accepted the certificate without
+an error. Apparently Chromium opens a new connection after an overridden error, which then queues behind the other attempts.
+
+## A closed page's delayed join
+
+| Option | Consequence |
+|---|---|
+| Session times from the client | Needs new clients, and comparable clocks on two devices |
+| A ping before replacing a session | Exact, but adds a round trip to a reload during a fault |
+| Compare the connections' ages, and end the older session | A join's delay between nodes could end the newer one |
+| The same, but close with 4002 | Chosen. A page that still runs joins again, so a wrong refusal costs one reconnect |
+
+A join that is delayed between its gateway and the primary, by less than the 2.6 s that end a stream, can still overtake a
+reload through another node.
