@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Compares git revisions by the CPU time and wake-ups of each kind of thread, on one Linux machine.
 
-A VARIANT is floor, c, or REVISION[,tls][,set=KEY=VALUE]...[,jvm=OPTION]... The variants run alternately, each as three
-servers on loopback. The exit code is 1 if a run fails.
+A VARIANT is floor, c, or REVISION[,tls][,set=KEY=VALUE]...[,jvm=OPTION]... The variants run alternately, each as one
+cluster on loopback. The exit code is 1 if a run fails.
 """
 import argparse
 import json
@@ -18,8 +18,6 @@ from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 MACHINES_COMMAND = str(ROOT_DIRECTORY / "bench/machines")
-SERVERS = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
-GENERATOR = "127.0.0.5"
 BASELINES = ["floor", "c"]
 
 # The title, phase and field index of each table.
@@ -84,11 +82,12 @@ def run_variant(variant: Variant, directory: Path, arguments: argparse.Namespace
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
     write_workload(directory / "workload.json", variant, arguments)
+    *servers, generator = (f"127.0.0.{2 + index}" for index in range(arguments.servers + 1))
     subprocess.run([MACHINES_COMMAND, "prepare", directory, f"--workload={directory}/workload.json",
-                    f"--servers={','.join(SERVERS)}", f"--generators={GENERATOR}", "--workers=2",
+                    f"--servers={','.join(servers)}", f"--generators={generator}", f"--workers={arguments.workers}",
                     f"--base-port={arguments.base_port + 1}", *variant.prepare_options], check=True)
     environment = {**os.environ, "FAIRBUZZ_NODE_JAVA_OPTIONS": " ".join(variant.jvm_options)}
-    cpus_by_host = {**dict.fromkeys(SERVERS, arguments.server_cpus), GENERATOR: arguments.generator_cpus}
+    cpus_by_host = {**dict.fromkeys(servers, arguments.server_cpus), generator: arguments.generator_cpus}
     with open(directory / "run.log", "w") as log:
         processes = [
             subprocess.Popen(["taskset", "-c", cpus, MACHINES_COMMAND, "run", directory, f"--host={host}",
@@ -130,14 +129,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--generator-cpus", required=True, metavar="LIST")
     parser.add_argument("--workload", type=Path, default=ROOT_DIRECTORY / "workloads/cuvette_250k.json")
     parser.add_argument("--players", type=int, default=11_719, help="default: %(default)s, as 250,000 on 64 servers")
+    parser.add_argument("--servers", type=int, default=3, choices=range(3, 65), metavar="COUNT",
+                        help="default: %(default)s")
+    parser.add_argument("--workers", type=int, default=2, help="generator processes; default: %(default)s")
     parser.add_argument("--rounds", type=int, default=4, help="default: %(default)s")
     parser.add_argument("--repeats", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--base-port", type=int, default=7400, help="the first of 13 ports; default: %(default)s")
     parser.add_argument("--output", type=Path, default=ROOT_DIRECTORY / "target/revision-runs",
                         help="its directories variant-*-run-* are replaced")
     arguments = parser.parse_args()
-    if min(arguments.players, arguments.rounds, arguments.repeats) < 1:
-        parser.error("--players, --rounds and --repeats must be at least 1")
+    if min(arguments.players, arguments.workers, arguments.rounds, arguments.repeats) < 1:
+        parser.error("--players, --workers, --rounds and --repeats must be at least 1")
     return arguments
 
 

@@ -10,6 +10,7 @@ import io.fairbuzz.server.cluster.ClusterIdentity;
 import io.fairbuzz.server.cluster.ControlClient;
 import io.fairbuzz.server.cluster.MapCache;
 import io.fairbuzz.server.cluster.PeerAddresses;
+import io.fairbuzz.server.cluster.PeerPreconnector;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.ConfigException;
 import io.fairbuzz.server.config.HostPort;
@@ -31,6 +32,7 @@ import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.shard.StreamRouter;
 import io.fairbuzz.server.storage.RocksStore;
 import io.fairbuzz.server.transport.CertificateAuthority;
+import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NettyNodeTransport;
 import io.fairbuzz.server.transport.NodeCredentials;
 import io.fairbuzz.server.warmup.CollectionScheduler;
@@ -161,6 +163,11 @@ public final class Node implements AutoCloseable {
                 meters));
         boolean restarted = !shards.listStoredShards().isEmpty();
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, cluster, shards));
+        addComponent(new PeerPreconnector(
+                        config.nodeId(),
+                        cluster::getMembers,
+                        nodeId -> transport.send(nodeId, MessageType.PRECONNECT, new byte[0])))
+                .start();
         addComponent(new RosterMigrator(shards, cluster, shardClient, config.nodeId()));
         addComponent(new RoomEraser(shards, cluster, shardClient, erasureInterval, meters));
 

@@ -107,6 +107,18 @@ class DeletionIT extends QuizFixture {
         assertThat(findFiles(storedMarker)).isEmpty();
     }
 
+    @Test
+    void aFollowerThatHasNotAppliedTheDeletionReportsAPendingErasure() throws Exception {
+        String marker = playQuestion();
+        host.deleteRoom(roomId).get();
+        for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+            String directory = "/" + manifest.nodes().get(nodeIndex).nodeId() + "/";
+            assertThat(isGaugeZero(nodeIndex) ? findFiles(marker) : List.<String>of())
+                    .noneMatch(file -> file.contains(directory));
+        }
+        waitUntilErased(marker);
+    }
+
     private boolean isGaugeZero(int nodeIndex) {
         return new String(
                         host.sendOnce(nodeIndex, "GET", "/metrics", null).join().body(), UTF_8)

@@ -47,6 +47,8 @@ final class RetryingTransport implements AutoCloseable {
     RetryingTransport(HostClientOptions options) {
         retryTimeout = options.retryTimeout();
         stride = computeStride(options.nodeUrls().size());
+        // Otherwise a backend's instances, which make the same calls, would all send each batch to the same node.
+        rotationIndex = ThreadLocalRandom.current().nextInt(options.nodeUrls().size());
         SslContext tlsContext = options.nodeUrls().stream().anyMatch(RetryingTransport::isHttps)
                 ? createTlsContext(options.trustedCertificatesFile())
                 : null;

@@ -187,6 +187,19 @@ public final class Archive {
         return store.findValue(ArchiveKeys.createHeaderKey(roomId, question), RulingHeader::read);
     }
 
+    /** Like {@link #findRuling}, but only while the results are in memory. Reads no store. */
+    public @Nullable RulingHeader findUnfinishedRuling(String roomId, int question) {
+        synchronized (unfinishedWriters) {
+            for (ResultWriter writer : unfinishedWriters) {
+                if (writer.header.summary().question() == question
+                        && writer.header.summary().roomId().equals(roomId)) {
+                    return writer.header;
+                }
+            }
+            return null;
+        }
+    }
+
     /** Returns at most {@code limit} ranking entries, from rank {@code offset + 1}. */
     public List<RankingEntry> readRanking(RulingHeader header, int offset, int limit) {
         int end = (int) Math.min(header.summary().rankedCount(), (long) offset + limit);

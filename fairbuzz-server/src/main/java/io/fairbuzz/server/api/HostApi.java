@@ -90,7 +90,14 @@ public final class HostApi implements AutoCloseable {
         routes.addAll(new BulkOpeningRoutes(shards, workers).getRoutes());
         routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
         routes.addAll(new OperatorRoutes(
-                        transport.getLocalNodeId(), cluster, admin, restoredShards, registry, isReady, workers)
+                        transport.getLocalNodeId(),
+                        shardClient,
+                        cluster,
+                        admin,
+                        restoredShards,
+                        registry,
+                        isReady,
+                        workers)
                 .getRoutes());
         routes.addAll(new BackupRoutes(shards, restoredShards, cluster).getRoutes());
         routes.addAll(new PageRoutes(workers).getRoutes());

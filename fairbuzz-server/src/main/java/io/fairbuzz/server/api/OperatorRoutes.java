@@ -7,6 +7,7 @@ import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.cluster.ClusterAdmin;
 import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.shard.ShardClient;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -29,6 +30,7 @@ final class OperatorRoutes {
     private static final String METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private final String nodeId;
+    private final ShardClient shardClient;
     private final ClusterAdmin admin;
     private final RestoredShards restoredShards;
     private final FencedWrites drainWrites;
@@ -38,6 +40,7 @@ final class OperatorRoutes {
 
     OperatorRoutes(
             String nodeId,
+            ShardClient shardClient,
             ClusterView cluster,
             ClusterAdmin admin,
             RestoredShards restoredShards,
@@ -45,6 +48,7 @@ final class OperatorRoutes {
             BooleanSupplier isReady,
             Executor workers) {
         this.nodeId = nodeId;
+        this.shardClient = shardClient;
         this.admin = admin;
         this.restoredShards = restoredShards;
         this.drainWrites = new FencedWrites(cluster, admin::getFencingToken);
@@ -61,7 +65,7 @@ final class OperatorRoutes {
                         HttpMethod.GET,
                         "/metrics",
                         Access.READ,
-                        _ -> CompletableFuture.supplyAsync(this::scrapeMetrics, workers)),
+                        _ -> shardClient.catchUpLocalReplicas().thenApplyAsync(_ -> scrapeMetrics(), workers)),
                 new Route(HttpMethod.GET, "/v1/cluster", Access.READ, _ -> getClusterStatus()),
                 new Route(
                         HttpMethod.GET,

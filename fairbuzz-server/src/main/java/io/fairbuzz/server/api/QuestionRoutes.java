@@ -32,6 +32,9 @@ final class QuestionRoutes {
 
     private static final int MAX_OFFSET = 1_000_000_000;
 
+    /** A page up to this size is encoded on the thread that delivers it, which saves waking a worker. */
+    private static final int MAX_INLINE_ENTRY_COUNT = 128;
+
     private final ShardCalls shards;
     private final Executor workers;
 
@@ -72,7 +75,12 @@ final class QuestionRoutes {
             throw ApiException.createFieldError("replica", "\"local\" or absent", replica);
         }
         return (replica == null ? shards.callRoom(read.roomId(), read) : shards.readLocalRuling(read))
-                .thenApplyAsync(QuestionRoutes::createRulingResponse, workers);
+                .thenCompose(reply -> CompletableFuture.supplyAsync(
+                        () -> createRulingResponse(reply),
+                        reply instanceof HostReply.RulingPage page
+                                        && page.entries().size() > MAX_INLINE_ENTRY_COUNT
+                                ? workers
+                                : Runnable::run));
     }
 
     private static FullHttpResponse createRulingResponse(HostReply reply) {

@@ -12,8 +12,6 @@ import java.util.function.Supplier;
  * a ruling or feed page is unknown before the read, so a short page is read first; for most rooms it is the whole reply.
  */
 final class SchedulingShardClient implements ShardClient {
-    /** A request for more entries or tokens is bulk work. */
-    static final int MAX_SMALL_ITEM_COUNT = 256;
 
     /** The approximate garbage of reading and encoding one entry. */
     private static final long ALLOCATION_PER_ITEM = 1_024;

@@ -73,11 +73,11 @@ public final class RoomEraser implements AutoCloseable {
         return cluster.getShardIds().stream().filter(this::isPending).count();
     }
 
-    /** A recovering replica may not have applied a deletion yet. */
+    /** A replica that has not caught up, as each scrape first asks it to, may lack a deletion. */
     private boolean isPending(int shard) {
         HostedReplica hosted = host.findReplica(shard);
         return hosted != null
-                && (hosted.getLog().isRecovering()
+                && (!hosted.hasCaughtUp()
                         || !hosted.archive.getRooms().listPendingErasures(1).isEmpty()
                         || replacedSnapshots.getOrDefault(shard, List.of()).stream()
                                 .anyMatch(Files::exists));
@@ -103,6 +103,7 @@ public final class RoomEraser implements AutoCloseable {
     private void eraseIfDue(int shard, HostedReplica hosted)
             throws InterruptedException, ExecutionException, TimeoutException, IOException {
         long startedAt = System.nanoTime();
+        awaitResult(hosted.applyDeferredEntries());
         if (startedAt - nextPassTimes.getOrDefault(shard, startedAt) < 0
                 || hosted.getLog().isRecovering()
                 || hosted.archive.getRooms().listPendingErasures(1).isEmpty()) {

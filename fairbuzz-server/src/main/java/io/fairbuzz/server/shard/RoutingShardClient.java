@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -36,6 +37,11 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
     /** A long poll is repeated in parts, so that a paused replica cannot hold it to its end. */
     private static final int MAX_POLL_MILLIS = 2000;
 
+    /** Bounds the replies that can precede a heartbeat from one node. Further long polls use the bulk connection. */
+    private static final int MAX_PRIORITY_POLLS_PER_NODE = 8;
+
+    private static final long CATCH_UP_TIMEOUT_MILLIS = 500;
+
     private static final Executor RETRY_DELAY =
             CompletableFuture.delayedExecutor(25, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -46,6 +52,8 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
 
     /** For each shard, the node that last answered a command, or that answered a query after another had failed. */
     private final Map<Integer, String> responsiveNodes = new ConcurrentHashMap<>();
+
+    private final Map<String, Semaphore> priorityPollPermits = new ConcurrentHashMap<>();
 
     /** Also serves other nodes' requests to the replicas of {@code host}. */
     public RoutingShardClient(NodeTransport transport, ClusterView cluster, ShardHost host) {
@@ -70,6 +78,13 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> catchUpLocalReplicas() {
+        return host.catchUpReplicas()
+                .orTimeout(CATCH_UP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> null);
+    }
+
+    @Override
     public void close() {
         server.close();
     }
@@ -88,6 +103,16 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
                     .copy()
                     .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS);
         }
+        if (request instanceof HostRequest.GetRuling read
+                && read.waitMillis() > 0
+                && read.limit() <= MAX_SMALL_ITEM_COUNT) {
+            Semaphore permits =
+                    priorityPollPermits.computeIfAbsent(nodeId, _ -> new Semaphore(MAX_PRIORITY_POLLS_PER_NODE));
+            if (permits.tryAcquire()) {
+                return sendRemoteRequest(nodeId, MessageType.HOST_REQUEST, shard, request, timeoutMillis)
+                        .whenComplete((_, _) -> permits.release());
+            }
+        }
         MessageType type = switch (request) {
             case HostRequest.GetRuling _,
                     HostRequest.GetFeed _,
@@ -101,6 +126,11 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
                     HostRequest.ImportPage _ -> MessageType.HOST_READ;
             default -> MessageType.HOST_REQUEST;
         };
+        return sendRemoteRequest(nodeId, type, shard, request, timeoutMillis);
+    }
+
+    private CompletableFuture<Optional<HostReply>> sendRemoteRequest(
+            String nodeId, MessageType type, int shard, HostRequest request, long timeoutMillis) {
         byte[] payload = new BinaryWriter()
                 .writeByte(WIRE_VERSION)
                 .writeNumber(shard)

@@ -9,8 +9,16 @@ import java.util.concurrent.CompletableFuture;
  * shard or transport thread, so continue any real work on another.
  */
 public interface ShardClient {
+    /** A request for more entries or tokens is bulk work. */
+    int MAX_SMALL_ITEM_COUNT = 256;
+
     CompletableFuture<HostReply> sendRequest(int shard, HostRequest request);
 
     /** Reads from this node's own store: a ruling page, or {@code UNAVAILABLE} if it lacks the ruling or is recovering. */
     CompletableFuture<HostReply> readLocalRuling(int shard, HostRequest.GetRuling request);
+
+    /** Completes once this node's replicas have applied every committed entry, or after a short timeout. */
+    default CompletableFuture<Void> catchUpLocalReplicas() {
+        return CompletableFuture.completedFuture(null);
+    }
 }

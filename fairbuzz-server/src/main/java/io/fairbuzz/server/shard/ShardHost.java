@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
@@ -123,6 +124,11 @@ public final class ShardHost implements AutoCloseable {
     public Activity getActivity(int shard) {
         HostedReplica hosted = replicas.get(shard);
         return hosted == null ? new Activity(0, 0) : hosted.getActivity();
+    }
+
+    CompletableFuture<Void> catchUpReplicas() {
+        return CompletableFuture.allOf(
+                replicas.values().stream().map(HostedReplica::catchUp).toArray(CompletableFuture<?>[]::new));
     }
 
     ReplicaDirectory getRaftDirectory(int shard) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Hosts and plays rooms on a {@link ScratchCluster}, with every common kind of input and without waiting. */
@@ -28,7 +29,7 @@ final class ScratchGame implements AutoCloseable {
     private final SplittableRandom random = new SplittableRandom(1);
     private final ScratchCluster cluster;
     private final List<ScratchConnection> hosts = new ArrayList<>();
-    private final List<String> roomPaths = new ArrayList<>();
+    private final List<String> roomIds = new ArrayList<>();
     private final List<Player> players = new ArrayList<>();
 
     ScratchGame(ScratchCluster cluster) {
@@ -41,14 +42,13 @@ final class ScratchGame implements AutoCloseable {
         }
         List<PlayerGrant> grants = new ArrayList<>();
         for (int index = 0; index < ROOM_COUNT; index++) {
-            String path = "/v1/rooms/"
-                    + HostJson.decode(callApi("POST", "/v1/rooms", "{}"), CreatedRoom.class)
-                            .roomId();
-            roomPaths.add(path);
+            String roomId = HostJson.decode(callApi("POST", "/v1/rooms", "{}"), CreatedRoom.class)
+                    .roomId();
+            roomIds.add(roomId);
             String body = IntStream.range(0, index == 0 ? LARGE_ROOM_SIZE : SMALL_ROOM_SIZE)
                     .mapToObj(playerIndex -> "\"p" + playerIndex + "\"")
                     .collect(Collectors.joining(",", "{\"player_ids\":[", "]}"));
-            grants.addAll(HostJson.decode(callApi("POST", path + "/tokens", body), TokenResponse.class)
+            grants.addAll(HostJson.decode(callApi("POST", "/v1/rooms/" + roomId + "/tokens", body), TokenResponse.class)
                     .tokens());
         }
         // Players connect last, because nothing answers their pings before the first round.
@@ -62,13 +62,20 @@ final class ScratchGame implements AutoCloseable {
 
     void playRound(int question) throws IOException, MalformedMessageException {
         openQuestions(question);
+        for (int index = 0; index < roomIds.size(); index++) {
+            sendRequest(
+                    getHost(index), "GET", getQuestionPath(roomIds.get(index), question) + "/ruling?wait_ms=5000", "");
+        }
         for (Player player : players) {
             respondToPrompt(player.connection());
         }
         for (Player player : players) {
             player.connection().readMessage(ServerMessage.Ruling.class);
         }
-        callApi("GET", roomPaths.getLast() + "/questions/" + question + "/ruling?limit=10", "");
+        for (int index = 0; index < roomIds.size(); index++) {
+            getHost(index).readResponse();
+        }
+        callApi("GET", getQuestionPath(roomIds.getLast(), question) + "/ruling?limit=10", "");
 
         int index = random.nextInt(players.size());
         players.get(index).connection().close();
@@ -91,13 +98,29 @@ final class ScratchGame implements AutoCloseable {
                 + "},\"answer_window_ms\":1000,\"min_reaction_ms\":1"
                 + (question % 2 == 0 ? ",\"correct_choices\":[\"a\"]" : "")
                 + (question % 5 == 0 ? ",\"close_after\":{\"answer_count\":1,\"trailing_ms\":10}}" : "}");
-        ScratchConnection host = hosts.get(question % hosts.size());
-        for (String path : roomPaths) {
-            sendRequest(host, "PUT", path + "/questions/" + question, body);
+        ScratchConnection host = getHost(question);
+        List<List<String>> groups =
+                roomIds.stream().gather(Gatherers.windowFixed(3)).toList();
+        // Each group's first room opens alone, and the others in a batch.
+        for (List<String> group : groups) {
+            sendRequest(host, "PUT", getQuestionPath(group.getFirst(), question), body);
+            String rooms = group.stream()
+                    .skip(1)
+                    .map(roomId -> "{\"room_id\":\"" + roomId + "\",\"question\":" + question + "}")
+                    .collect(Collectors.joining(","));
+            sendRequest(host, "POST", "/v1/questions", "{\"rooms\":[" + rooms + "],\"body\":" + body + "}");
         }
-        for (int index = 0; index < roomPaths.size(); index++) {
+        for (int index = 0; index < 2 * groups.size(); index++) {
             host.readResponse();
         }
+    }
+
+    private ScratchConnection getHost(int index) {
+        return hosts.get(index % hosts.size());
+    }
+
+    private static String getQuestionPath(String roomId, int question) {
+        return "/v1/rooms/" + roomId + "/questions/" + question;
     }
 
     /** Reactions stay within the upper bound's tolerance of 20 ms, so they are valid at once. A few are false starts. */
