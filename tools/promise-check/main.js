@@ -43,6 +43,7 @@ async function playUnderFaults(cluster, options) {
   while (schedule.length < faultCount) schedule.push(...random.shuffleItems(actions));
   for (const action of schedule.slice(0, faultCount)) {
     await workload.startJoinSpike();
+    await workload.readPrimaries();
     await injectFault({ cluster, network, random, proxy }, action);
   }
 

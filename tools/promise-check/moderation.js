@@ -17,13 +17,23 @@ export async function judgeQuestion({ host, id, question }, random, playerId) {
   await Promise.all([1, 2].map((index) => host.sendRequest('PUT', path, { reason: `${PRIVATE_REASON} ${index}` })));
 }
 
+/** Unbans `playerId`, and returns a function that delivers a ban from before that unban. @param {Room} room @param {string} playerId */
+async function prepareStaleBan({ host, id }, playerId) {
+  const { fencing_token } = await host.pollResource(`/v1/rooms/${id}/fencing-token`);
+  const path = `/v1/rooms/${id}/bans/${playerId}`;
+  await host.sendRequest('DELETE', path);
+  return () => host.sendRequest('PUT', `${path}?fencing_token=${fencing_token}`, { reason: PRIVATE_REASON });
+}
+
 /** Plays a new room from its creation to its end, with a banned player who tries to return. @param {Room} room */
 export async function playShortLivedRoom(room) {
   const { host, random } = room;
   await room.addPlayers(4);
   const roomPath = `/v1/rooms/${room.id}`;
+  const sendStaleBan = await prepareStaleBan(room, room.players[1].device.grant.player_id);
   await sleep(JOIN_DURATION_MS);
   await room.playQuestion();
+  await sendStaleBan();
   const [bannedPlayer] = room.players;
   await host.sendRequest('PUT', `${roomPath}/bans/${bannedPlayer.device.grant.player_id}`, { reason: PRIVATE_REASON });
   await room.playQuestion();

@@ -58,6 +58,11 @@ export class Workload {
     if (spikeSize > 0) return this.random.drawItem(this.rooms).addPlayers(spikeSize);
   }
 
+  /** Records each room's primary, which shows the rooms that the next fault may affect. */
+  readPrimaries() {
+    return Promise.all(this.rooms.map(({ id }) => this.host.sendOnce('GET', `/v1/rooms/${id}`)));
+  }
+
   /** Lets every open question end and every answer get its reply. */
   async stop() {
     this.#running = false;

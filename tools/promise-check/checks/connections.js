@@ -1,6 +1,6 @@
 // Promises of the player protocol that must also hold under faults.
 import { isDeepStrictEqual } from 'node:util';
-import { getFrames, isExcluded, overlapsInterval } from './model.js';
+import { getFrames, isExcluded, overlapsInterval, RECONNECT_ALLOWANCE_MS } from './model.js';
 
 /** @import {Check, ConnectionRecord, Expect, Model} from './model.js' */
 
@@ -10,12 +10,34 @@ const REPLAY_TIMEOUT_MS = 2000;
 const JOIN_TIMEOUT_MS = 10_000;
 /** These faults separate no gateway from its primary. */
 const CLIENT_SIDE_ACTIONS = ['stall_clients', 'reset_clients', 'client_partition', 'proxy_pause', 'proxy_kill'];
+/** These faults involve more nodes than their target. */
+const MULTI_NODE_ACTIONS = [
+  'rolling_restart',
+  'overload',
+  'kill_all',
+  'pause_all',
+  'split_partition',
+  'connection_resets',
+  'stale_majority',
+  'external',
+];
+/** The workload reads each room's primary within this time before a fault. */
+const MAX_PRIMARY_AGE_MS = 1000;
 
-/** A gateway that has lost the primary sends no frames. @param {Model} model @param {number} dueAt */
-function mayHaveLostPrimary(model, dueAt) {
-  return model.faults.some(
-    ({ action, startAt, at }) => !CLIENT_SIDE_ACTIONS.includes(action) && startAt < dueAt && dueAt < at,
-  );
+/**
+ * A gateway that has lost the primary sends no frames. Returns whether a fault can explain that from `dueAt` to `endAt`.
+ * @param {Model} model @param {ConnectionRecord} connection @param {number} dueAt @param {number} endAt
+ */
+function mayHaveLostPrimary(model, connection, dueAt, endAt) {
+  if (!model.faults.some((fault) => overlapsInterval(fault, endAt - RECONNECT_ALLOWANCE_MS, endAt))) return false;
+  return model.faults.some(({ action, nodeId, startAt, at }) => {
+    if (CLIENT_SIDE_ACTIONS.includes(action) || dueAt <= startAt || dueAt >= at) return false;
+    const read = model.roomReads.findLast(
+      (event) =>
+        event.body.room_id === connection.roomId && event.at <= startAt && event.at > startAt - MAX_PRIMARY_AGE_MS,
+    );
+    return !read || MULTI_NODE_ACTIONS.includes(action) || [connection.nodeId, read.body.primary].includes(nodeId);
+  });
 }
 
 /**
@@ -27,7 +49,8 @@ function mayHaveLostPrimary(model, dueAt) {
 function expectTimelyFrames(model, expect, getTimeoutMs) {
   let maxWaitMs = 0;
   let lateCount = 0;
-  for (const { frames, close, nodeId, connectionId } of model.connections.values()) {
+  for (const connection of model.connections.values()) {
+    const { frames, close, nodeId, connectionId } = connection;
     let nextMs;
     for (const [index, event] of frames.entries()) {
       nextMs = event.frame.next_ms ?? nextMs;
@@ -36,7 +59,7 @@ function expectTimelyFrames(model, expect, getTimeoutMs) {
       while (frames[nextIndex]?.kind === 'sent') nextIndex++;
       const endAt = (frames[nextIndex] ?? close ?? event).at;
       if (timeoutMs === undefined || model.hasOutage(nodeId, event.at, endAt)) continue;
-      if (endAt > event.at + timeoutMs && mayHaveLostPrimary(model, event.at + timeoutMs)) continue;
+      if (endAt > event.at + timeoutMs && mayHaveLostPrimary(model, connection, event.at + timeoutMs, endAt)) continue;
       const rawWaitMs = endAt - event.at;
       let waitMs = Math.round(
         rawWaitMs - (rawWaitMs > maxWaitMs || rawWaitMs > timeoutMs ? model.getCheckerLagMs(event.at, endAt) : 0),

@@ -38,14 +38,29 @@ function wasDelayedByChecker(model, participation, roundTripMs) {
   return delayMs > model.roomSettings.get(roomId).min_allowance_ms && answer.at - lagMs < rulingSeenAt;
 }
 
+/** @param {Model} model @param {ReturnType<typeof getFaultClass>} faultClass */
+function listRounds(model, faultClass) {
+  return model.ruledRounds.filter((round) => getFaultClass(model, round) === faultClass);
+}
+
+/** @param {Participation} participation @param {number} reactionUs */
+function isWithinCutoff({ round }, reactionUs) {
+  return reactionUs <= round.ruling.cutoff_us;
+}
+
+/** Past the cutoff, only a receipt shows it. @param {Participation} participation @param {number} reactionUs */
+function isAccepted(participation, reactionUs) {
+  return isWithinCutoff(participation, reactionUs)
+    ? participation.entry?.reaction_us === reactionUs
+    : getFrames(participation, 'receipt').some(({ frame }) => frame.reaction_us === reactionUs);
+}
+
 /**
- * Requires the planned reaction of every honest, seated player in the ranking, even if the prompt never came.
- * @param {Model} model @param {Expect} expect @param {ReturnType<typeof getFaultClass>} faultClass
+ * Requires that each planned reaction of an honest, seated player was accepted if `isOwed`, even if the prompt never came.
+ * @param {Model} model @param {Expect} expect @param {Round[]} candidateRounds
  */
-function expectPlannedAnswers(model, expect, faultClass) {
-  const rounds = model.ruledRounds.filter(
-    (round) => round.ruling.close_reason !== 'voided' && getFaultClass(model, round) === faultClass,
-  );
+export function expectPlannedAnswers(model, expect, candidateRounds, isOwed = isWithinCutoff) {
+  const rounds = candidateRounds.filter(({ ruling }) => ruling.close_reason !== 'voided');
   let delayedCount = 0;
   for (const round of rounds.filter((candidate) => !reachedTimeLimit(candidate))) {
     for (const participation of round.participations.values()) {
@@ -57,10 +72,10 @@ function expectPlannedAnswers(model, expect, faultClass) {
         isExcluded(participation)
       )
         continue;
-      if (plan.reactionUs > round.ruling.cutoff_us || model.hasChangedSession(participation)) continue;
-      const isRanked = participation.entry?.reaction_us === plan.reactionUs;
-      if (!isRanked && wasDelayedByChecker(model, participation, plan.downlinkMs + plan.uplinkMs)) delayedCount++;
-      else expect(isRanked, () => describeLostAnswer(model, participation));
+      if (!isOwed(participation, plan.reactionUs) || model.hasChangedSession(participation)) continue;
+      const wasAccepted = isAccepted(participation, plan.reactionUs);
+      if (!wasAccepted && wasDelayedByChecker(model, participation, plan.downlinkMs + plan.uplinkMs)) delayedCount++;
+      else expect(wasAccepted, () => describeLostAnswer(model, participation));
     }
   }
   const limitCount = rounds.filter(reachedTimeLimit).length;
@@ -103,13 +118,13 @@ export const FAIRNESS_CHECKS = [
   {
     name: 'P5 failures_lose_no_answer',
     subject: 'planned honest answers were ranked in questions that overlapped a fault other than a pause',
-    run: (model, expect) => expectPlannedAnswers(model, expect, 'failure'),
+    run: (model, expect) => expectPlannedAnswers(model, expect, listRounds(model, 'failure')),
   },
   {
     name: 'P6 slow_links_lose_no_answer',
     subject: 'planned honest answers were ranked in questions without a fault',
     run: (model, expect) =>
-      `${expectPlannedAnswers(model, expect, 'none')}; in the whole run ${model.ruledRounds.filter(wasWonByLaterArrival).length} winners arrived after a slower player`,
+      `${expectPlannedAnswers(model, expect, listRounds(model, 'none'))}; in the whole run ${model.ruledRounds.filter(wasWonByLaterArrival).length} winners arrived after a slower player`,
   },
   {
     name: 'P6 reloads_lose_no_answer',
@@ -141,6 +156,6 @@ export const FAIRNESS_CHECKS = [
   {
     name: 'P7 pauses_lose_no_answer',
     subject: 'planned honest answers were ranked in questions that overlapped a pause',
-    run: (model, expect) => expectPlannedAnswers(model, expect, 'pause'),
+    run: (model, expect) => expectPlannedAnswers(model, expect, listRounds(model, 'pause')),
   },
 ];

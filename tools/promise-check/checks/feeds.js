@@ -1,6 +1,6 @@
 // H3: a consumer that follows its cursor sees each result once, in one order.
 import { isDeepStrictEqual } from 'node:util';
-import { getStampedAnswers, getVerdicts } from './model.js';
+import { expectLateWinners, removeLateWinners } from './late-winners.js';
 import { computeWinner, getConfirmedJudgements } from './moderation.js';
 
 /** @import {Json} from '../history.js' */
@@ -74,24 +74,13 @@ export const FEED_CHECKS = [
       }
       const events = scans.flatMap((scan) => scan.entries);
       for (const roomId of model.roomSettings.keys()) {
-        const actual = events
-          .filter(({ room_id, type }) => room_id === roomId && type !== 'late_winner')
-          .map(({ type, question, digest, winner }) => [type, question, digest, winner].filter(Boolean));
+        const actual = removeLateWinners(
+          model,
+          events.filter(({ room_id }) => room_id === roomId),
+        ).map(({ type, question, digest, winner }) => [type, question, digest, winner].filter(Boolean));
         expect(
           isDeepStrictEqual(actual, computeRoomEvents(model, roomId)),
           () => `${roomId}: ${actual.map(([type]) => type)}`,
-        );
-      }
-      for (const { room_id, question, late_answer } of events.filter(({ type }) => type === 'late_winner')) {
-        const round = model.ruledRounds.find(
-          (candidate) => candidate.roomId === room_id && candidate.question === question,
-        );
-        const participation = round?.participations.get(late_answer.player_id);
-        expect(
-          participation !== undefined &&
-            getStampedAnswers(participation).some(({ frame }) => frame.reaction_us === late_answer.reaction_us) &&
-            getVerdicts(participation).every(({ frame }) => frame.reason === 'late'),
-          () => `${room_id}/${question}: ${JSON.stringify(late_answer)} was not late`,
         );
       }
       return `${events.length} events`;
@@ -112,5 +101,15 @@ export const FEED_CHECKS = [
         }
       }
     },
+  },
+  {
+    name: 'H4 late_winners_are_reported',
+    subject: 'late answers that would have won were in the feed once, and no others',
+    run: (model, expect) =>
+      expectLateWinners(
+        model,
+        expect,
+        getFinalScans(model, 'events').flatMap((scan) => scan.entries),
+      ),
   },
 ];

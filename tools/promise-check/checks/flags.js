@@ -1,5 +1,5 @@
 // F1 to F3: flags and `winner_verified`, judged by the true reactions and by bounds that the clients measured.
-import { getFrames, getStampedAnswers, getVerdicts } from './model.js';
+import { getFirstPromptTime, getRoundFrames, getStampedAnswers, getVerdicts, MAX_COLLECTION_MS } from './model.js';
 import { getContenders } from './rulings.js';
 
 /** @import {Check, Model, Participation} from './model.js' */
@@ -8,24 +8,22 @@ import { getContenders } from './rulings.js';
 const VERIFIED_TOLERANCE_MS = 50;
 /** A page script that understates by this much beyond its margin is refused or flagged. */
 const FLAGGED_UNDERSTATEMENT_MS = 100;
-/** A buzzer question may stop collecting this long after the leading reaction. */
-const MAX_COLLECTION_MS = 1000;
 
 /** Returns each winner with the reaction that it had to beat. @param {Model} model */
 function getWins(model) {
   return model.ruledRounds.flatMap((round) => {
     const { ruling, participations, body } = round;
     const winner = participations.get(ruling.winner);
-    const notices = [...participations.values()].flatMap((participation) => getFrames(participation, 'cutoff'));
+    const notices = getRoundFrames(round, 'cutoff');
     const runnerUpUs = getContenders(round)[1]?.reaction_us ?? body.answer_window_ms * 1000;
     const runnerUpMs = Math.min(runnerUpUs, ...notices.map(({ frame }) => frame.cutoff_us)) / 1000;
     return winner?.entry && getStampedAnswers(winner).length > 0 ? { winner, runnerUpMs } : [];
   });
 }
 
-/** @param {Participation} participation */
+/** Counts from the room's first prompt, which a second token could have shown. @param {Participation} participation */
 function getMinRoundTripMs(participation) {
-  return getStampedAnswers(participation)[0].at - getFrames(participation, 'prompt')[0].at;
+  return getStampedAnswers(participation)[0].at - getFirstPromptTime(participation.round);
 }
 
 /** @param {Participation} participation */

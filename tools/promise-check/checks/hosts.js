@@ -31,7 +31,9 @@ export const HOST_CHECKS = [
           ? retryAfter
           : status === 410
             ? model.getDeletion(path.split('/')[3]).startAt < at
-            : [404, 409].includes(status) && !path.includes('replica=local') && path.includes('/questions/');
+            : [404, 409].includes(status) &&
+              !path.includes('replica=local') &&
+              /\/questions\/|fencing_token=/.test(path);
         expect(
           isExpected && contentType?.startsWith('application/problem+json') && body.code && body.detail,
           () => `${path}: ${status} ${JSON.stringify(body)}`,

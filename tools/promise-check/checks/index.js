@@ -1,4 +1,5 @@
 import { ANSWER_CHECKS } from './answers.js';
+import { BUZZER_CHECKS } from './buzzer.js';
 import { CONNECTION_CHECKS } from './connections.js';
 import { ESTIMATE_CHECKS } from './estimates.js';
 import { FAIRNESS_CHECKS } from './fairness.js';
@@ -7,7 +8,9 @@ import { FLAG_CHECKS } from './flags.js';
 import { HOST_CHECKS } from './hosts.js';
 import { Model } from './model.js';
 import { MODERATION_CHECKS } from './moderation.js';
+import { MOVE_CHECKS } from './moves.js';
 import { RULING_CHECKS } from './rulings.js';
+import { WAIT_CHECKS } from './waits.js';
 
 const CHECKS = [
   ...RULING_CHECKS,
@@ -19,6 +22,9 @@ const CHECKS = [
   ...HOST_CHECKS,
   ...FEED_CHECKS,
   ...CONNECTION_CHECKS,
+  ...WAIT_CHECKS,
+  ...BUZZER_CHECKS,
+  ...MOVE_CHECKS,
 ];
 
 /** @param {import('../history.js').HistoryEvent[]} events @returns {import('../main.js').Result[]} */

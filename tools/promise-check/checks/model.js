@@ -19,6 +19,20 @@
 /** From docs/protocol.md. */
 const DEFAULT_ROOM_SETTINGS = { min_allowance_ms: 1000, max_link_delay_ms: 3000 };
 
+export const RECONNECT_ALLOWANCE_MS = 8200;
+/** A buzzer question may stop collecting this long after the leading reaction. */
+export const MAX_COLLECTION_MS = 1000;
+
+/** @param {Round} round @param {string} type */
+export function getRoundFrames({ participations }, type) {
+  return [...participations.values()].flatMap((participation) => getFrames(participation, type));
+}
+
+/** @param {Round} round */
+export function getFirstPromptTime(round) {
+  return Math.min(...getRoundFrames(round, 'prompt').map(({ at }) => at));
+}
+
 /** @param {Participation} participation @param {string[]} types */
 export function getFrames(participation, ...types) {
   return participation.frames.filter(({ frame }) => types.includes(frame.type));
@@ -67,6 +81,7 @@ export class Model {
     this.starvations = events.filter((event) => event.kind === 'starvation');
     this.failures = events.filter((event) => event.kind === 'failure');
     this.auditAt = events.find((event) => event.kind === 'audit')?.at ?? Infinity;
+    this.roomReads = this.requests.filter(({ body }) => body?.primary);
     this.feedPages = this.requests.filter(({ path, status }) => path.startsWith('/v1/feeds/') && status === 200);
     for (const event of events) this.#addEvent(event);
     for (const { at, body } of this.feedPages) {

@@ -140,4 +140,15 @@ export const MODERATION_CHECKS = [
       }
     },
   },
+  {
+    name: 'R4 stale_writes_are_fenced',
+    subject: 'bans whose fencing_token preceded a confirmed unban got 409',
+    run(model, expect) {
+      for (const { path, status, body } of model.requests) {
+        // The workload sends a token only with a stale ban. C4 and P6 detect one that takes effect nevertheless.
+        if (!path.includes('fencing_token=') || isRetryable(status)) continue;
+        expect(status === 409 && body.code === 'stale_fencing_token', () => `${path}: status ${status}`);
+      }
+    },
+  },
 ];

@@ -41,7 +41,7 @@ export function computeDigest(ruling) {
 }
 
 /** @param {Round} round @param {Json} entry */
-function getSortKey({ roomId, question }, entry) {
+export function getSortKey({ roomId, question }, entry) {
   const tieBreaker = createHash('sha256').update(`${roomId}:${question}:${entry.player_id}`).digest('hex');
   return `${entry.reaction_us}`.padStart(16, '0') + tieBreaker;
 }

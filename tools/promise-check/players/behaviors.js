@@ -80,6 +80,10 @@ export const BEHAVIORS = {
   },
   false_start: (player, participation) => player.submitFrame(createAnswer(participation, { reaction_us: 1000 })),
   late(player, participation) {
-    participation.onRuling = () => player.submitFrame(createAnswer(participation));
+    player.device.answersControlPings = false;
+    participation.onRuling = () => {
+      player.submitFrame(createAnswer(participation));
+      player.device.answersControlPings = true;
+    };
   },
 };

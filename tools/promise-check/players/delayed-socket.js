@@ -111,7 +111,9 @@ export class DelayedSocket extends EventTarget {
     this.#webSocket = webSocket;
     webSocket.on('error', () => webSocket.terminate());
     webSocket.on('close', (code, reason) => this.#handleClose(code, reason.toString()));
-    webSocket.on('ping', (payload) => this.#sendToDevice(() => this.#sendToServer(() => webSocket.pong(payload))));
+    webSocket.on('ping', (payload) =>
+      this.#sendToDevice(() => this.#device.answersControlPings && this.#sendToServer(() => webSocket.pong(payload))),
+    );
     webSocket.on('open', () => {
       this.#network.playerSockets.add(this);
       this.#sendToDevice(() => {

@@ -12,6 +12,8 @@ export class Device {
   sessionId = randomUUID();
   /** @type {Map<number, import('../history.js').Plan>} */
   plans = new Map();
+  /** False while an answer is held back, which a control pong would disprove. */
+  answersControlPings = true;
 
   /**
    * @param {Environment} environment @param {string} roomId @param {Grant} grant

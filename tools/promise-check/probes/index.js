@@ -4,7 +4,9 @@ import { closeAllClients } from './game.js';
 import { HOST_API_PROBES } from './host-api.js';
 import { LAUNCHER_PROBES } from './launcher.js';
 import { OUTAGE_PROBES } from './outages.js';
+import { OUTCOME_PROBES } from './outcomes.js';
 import { SESSION_PROBES } from './sessions.js';
+import { WAIT_PROBES } from './waits.js';
 
 /** @param {string} evidence @param {() => Promise<void>} probe @returns {Promise<import('../main.js').Result>} */
 async function runProbe(evidence, probe) {
@@ -20,7 +22,7 @@ async function runProbe(evidence, probe) {
 
 /** Runs concurrently the probes that need only a room of their own. @param {Host} host */
 export function runProtocolProbes(host) {
-  const probes = Object.entries({ ...HOST_API_PROBES, ...FRAME_PROBES, ...SESSION_PROBES });
+  const probes = Object.entries({ ...HOST_API_PROBES, ...FRAME_PROBES, ...SESSION_PROBES, ...OUTCOME_PROBES });
   return Promise.all(probes.map(([evidence, probe]) => runProbe(evidence, () => probe(host))));
 }
 
@@ -33,6 +35,7 @@ export async function runProbes(cluster) {
       results.push(await runProbe(evidence, () => probe(cluster)));
     }
   };
+  await runInOrder(WAIT_PROBES);
   await runInOrder(LAUNCHER_PROBES);
   await cluster.restartAllNodes();
   await runInOrder(OUTAGE_PROBES);

@@ -50,14 +50,33 @@ export const SESSION_PROBES = {
     assert.equal(await reloaded.requestReply(createAnswer(prompt, elapsed_us + 1_000_000)), 'receipt');
   },
 
-  async 'a session keeps 3 connections, and a fourth ends the oldest with 4002'(host) {
+  async 'a session keeps 12 connections, and another ends the oldest with 4002'(host) {
     const game = await Game.create(host);
-    const clients = [await game.joinPlayer('a', 0), await game.joinPlayer('a', 1), await game.joinPlayer('a', 2)];
+    /** @type {import('./game.js').ManualClient[]} */
+    const clients = [];
+    while (clients.length < 12) clients.push(await game.joinPlayer('a', clients.length));
     await game.openQuestion();
     await Promise.all(clients.map((client) => client.readFrame('prompt')));
     clients.push(await game.joinPlayer('a'));
     await waitUntil(() => clients.some(({ closeCode }) => closeCode), 'the end of one connection', 10_000);
-    assert.equal(clients.map(({ closeCode }) => closeCode).join(), '4002,0,0,0');
+    assert.deepEqual(
+      clients.map(({ closeCode }) => closeCode),
+      [4002, ...Array(12).fill(0)],
+    );
+  },
+
+  async "a closed page's delayed join gets 4002, on any node, and leaves the newer session its seat"(host) {
+    const game = await Game.create(host);
+    const staleJoin = await game.createJoin('a');
+    const staleClients = [await game.connectClient(0), await game.connectClient(1)];
+    await sleep(2000);
+    const current = await game.joinPlayer('a', 0, 'second-session');
+    for (const client of staleClients) {
+      client.sendFrame(staleJoin);
+      assert.equal(await client.waitForClose(), 4002);
+    }
+    await game.openQuestion();
+    assert.equal(await current.requestReply(createAnswer(await current.readFrame('prompt'), 5)), 'receipt');
   },
 
   async 'only close code 1000 on the last connection gives up the seat'(host) {

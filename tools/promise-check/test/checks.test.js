@@ -26,6 +26,19 @@ function findSoloRuling(events, question) {
   return findRequest(events, `/m/questions/${question}/ruling?wait_ms=1`).body;
 }
 
+/** Replaces the feed's `late_winner` event with `count` copies. @param {Json[]} events @param {number} count */
+function repeatLateWinner(events, count) {
+  const { body } = findRequest(events, 'limit=9');
+  body.events = body.events.flatMap((/** @type {Json} */ event) =>
+    event.late_answer ? Array(count).fill(event) : event,
+  );
+}
+
+/** @param {Json[]} events @param {number} fromAt @param {number} delayMs */
+function delayEvents(events, fromAt, delayMs) {
+  for (const event of events.filter(({ at }) => at >= fromAt)) event.at += delayMs;
+}
+
 /** @param {Json[]} events @param {string} checkName */
 function getVerdict(events, checkName) {
   return checkHistory(events).find(({ name }) => name === checkName)?.verdict;
@@ -96,6 +109,10 @@ const DEFECTS = {
   },
   'F1 verified_wins_are_proven': {
     'a verified understatement': (events) => (findSoloRuling(events, 2).winner_verified = true),
+    'a verified win after a late prompt': (events) => {
+      findRequest(events, 'wait_ms=2').body.winner_verified = true;
+      events.find(({ connectionId, frame }) => connectionId === 10 && frame?.type === 'prompt').at = 6390;
+    },
     'a verified win at the time limit': (events) => (findSoloRuling(events, 1).close_reason = 'time_limit'),
   },
   'F2 understated_wins_are_flagged': { 'a missing flag': (events) => findSoloRuling(events, 2).ranking[0].flags.pop() },
@@ -127,6 +144,7 @@ const DEFECTS = {
     'a readable room': (events) => (findRequest(events, '/rooms/m').status = 200),
     'a result in the feed': (events) => findRequest(events, 'limit=100').body.rulings.push(findSoloRuling(events, 1)),
   },
+  'R4 stale_writes_are_fenced': { 'an accepted ban': (events) => (findRequest(events, 'token=1').status = 204) },
   'H1 one_body_opens': { 'two accepted bodies': (events) => (findRequest(events, '/r/questions/1').status = 200) },
   'H2 errors_are_problem_documents': {
     'status 500': (events) => (findRequest(events, '/r/questions/1').status = 500),
@@ -142,6 +160,11 @@ const DEFECTS = {
     'another winner': (events) => (findRequest(events, 'limit=9').body.events[0].winner = 'fast'),
   },
   'H3 feed_is_stable': { 'another order': (events) => findRequest(events, 'limit=3').body.rulings.reverse() },
+  'H4 late_winners_are_reported': {
+    'a missing event': (events) => repeatLateWinner(events, 0),
+    'a repeated event': (events) => repeatLateWinner(events, 2),
+    'an answer that would have lost': (events) => (findRequest(events, 'wait_ms=2').body.ranking[0].reaction_us = 1),
+  },
   'C1 prompts_match_questions': {
     'a leaked solution': (events) => (findFrame(events, 'prompt').extra = ['secret']),
     "the losing host's prompt": (events) => (findFrame(events, 'prompt').prompt = 'other'),
@@ -157,6 +180,24 @@ const DEFECTS = {
   'C5 frame_after_answer': {
     'silence after an answer': (events) =>
       events.push({ kind: 'sent', at: 7000, connectionId: 1, frame: findFrame(events, 'answer') }),
+  },
+  'W1 waits_are_bounded': { 'an endless wait': (events) => delayEvents(events, 7650, 25_000) },
+  'W2 complete_questions_close_at_once': { 'a wait for nobody': (events) => delayEvents(events, 5850, 7000) },
+  'B1 runners_up_are_collected': {
+    'a close at the cutoff': (events) =>
+      Object.assign(events.findLast(({ connectionId }) => connectionId === 11).frame, {
+        type: 'refusal',
+        reason: 'late',
+      }),
+  },
+  'B2 cutoff_frames_are_held': {
+    'the cutoff in place of the limit': (events) => (findFrame(events, 'cutoff').cutoff_us = 200_000),
+    'an early frame': (events) => (events.find(({ frame }) => frame?.type === 'cutoff').at = 6250),
+  },
+  'M1 moves_lose_no_answer': { 'a lost answer': (events) => findRequest(events, 'wait_ms=2').body.ranking.pop() },
+  'M2 moved_connections_stay_open': {
+    'a close by a running node': (events) =>
+      events.push({ kind: 'close', at: 8000, connectionId: 10, code: 4002, byClient: false }),
   },
 };
 
@@ -188,18 +229,20 @@ test('the time limit explains a lost answer only after 60 s', () => {
   for (const [durationMs, expected] of Object.entries({ 50_000: 'FAIL', 60_000: 'UNTESTED' })) {
     const events = createHistory();
     Object.assign(findRuling(events, 3), { close_reason: 'time_limit', winner_verified: false }).ranking.shift();
-    for (const event of events.filter(({ at }) => at >= 3900)) event.at += Number(durationMs);
+    delayEvents(events, 3900, Number(durationMs));
     assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), expected);
   }
 });
 
-test('only a fault between nodes exempts a frame that falls due during it', () => {
-  for (const [action, startAt, expected] of [
+test("only a fault between a gateway and its room's primary exempts a frame that falls due during it", () => {
+  for (const [action, startAt, expected, primary = 'n2'] of [
+    ['peer_partition', 7100, 'FAIL', 'n3'],
     ['peer_partition', 7100, 'PASS'],
     ['peer_partition', 7600, 'FAIL'],
     ['reset_clients', 7100, 'FAIL'],
   ]) {
     const events = [...createHistory(), { kind: 'fault', startAt, at: 7800, nodeId: 'n2', action }];
+    events.push({ kind: 'http', method: 'GET', path: '/v1/rooms/r', at: 7050, body: { room_id: 'r', primary } });
     DEFECTS['C5 frame_after_answer']['silence after an answer'](events);
     assert.equal(getVerdict(events, 'C5 frame_after_answer'), expected);
   }

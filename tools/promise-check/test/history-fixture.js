@@ -153,6 +153,11 @@ function createModeratedRoom() {
       frame: { type: 'outcome', question: 2, judgement_count: 1, winner: null },
     },
     createRequest(6100, '/v1/rooms/m/questions/2/outcome', 200, { body: outcome }),
+    createRequest(8000, '/v1/rooms/m/bans/other?fencing_token=1', 409, {
+      method: 'PUT',
+      ...problem,
+      body: { code: 'stale_fencing_token', detail: 'text' },
+    }),
     createRequest(8100, '/v1/rooms/m/bans/solo', 204, { method: 'PUT' }),
     { kind: 'close', at: 8100, connectionId: 3, code: 4001, reason: 'banned', byClient: false },
     { kind: 'connect', at: 8150, connectionId: 4, ...owner },
@@ -163,12 +168,74 @@ function createModeratedRoom() {
   ];
 }
 
+/** Room `b` has one buzzer question with a winner who is moved, a runner-up past the cutoff, and a faster late answer. */
+function createBuzzerRoom() {
+  const request = {
+    prompt: 'text',
+    answer_window_ms: 1000,
+    min_reaction_ms: 0,
+    close_after: { answer_count: 1, trailing_ms: 0 },
+  };
+  const ranking = [{ rank: 1, player_id: 'winner', reaction_us: 200_000, choice: 'a', correct: null, flags: [] }];
+  const ruling = addDigest({
+    room_id: 'b',
+    question: 1,
+    cutoff_us: 200_000,
+    winner: 'winner',
+    winner_verified: false,
+    ranked_count: 1,
+    ranking,
+  });
+  const players = [
+    { playerId: 'winner', behavior: 'honest', reactionUs: 200_000, answerAt: 6600 },
+    { playerId: 'runner-up', behavior: 'honest', reactionUs: 400_000, answerAt: 6610 },
+    { playerId: 'late', behavior: 'late', reactionUs: 150_000, answerAt: 7700 },
+  ];
+  const playerEvents = players.flatMap(({ answerAt, ...plan }, index) => {
+    const connectionId = 10 + index;
+    const createFrame = (/** @type {number} */ at, /** @type {object} */ frame, kind = 'received') => ({
+      kind,
+      at,
+      connectionId,
+      frame: { question: 1, ...frame },
+    });
+    const reaction_us = plan.reactionUs;
+    return [
+      { kind: 'connect', at: 40, connectionId, roomId: 'b', playerId: plan.playerId, sessionId: 's', nodeId: 'n3' },
+      { kind: 'received', at: 50, connectionId, frame: { type: 'welcome' } },
+      { kind: 'plan', at: 5990, roomId: 'b', question: 1, profile: 'scripted', downlinkMs: 0, uplinkMs: 0, ...plan },
+      createFrame(6000, { type: 'prompt', stamp: 'stamp', prompt: 'text', answer_window_ms: 1000 }),
+      createFrame(6605, { type: 'cutoff', cutoff_us: 600_000 }),
+      createFrame(answerAt, { type: 'answer', stamp: 'stamp', reaction_us, choice: 'a' }, 'sent'),
+      createFrame(
+        answerAt + 5,
+        plan.behavior === 'late'
+          ? { type: 'refusal', reason: 'late', detail: 'text' }
+          : { type: 'receipt', reaction_us },
+      ),
+    ];
+  });
+  const events = [
+    createRequest(10, '/v1/rooms', 201, { body: { room_id: 'b' } }),
+    createRequest(6000, '/v1/rooms/b/questions/1', 201, { method: 'PUT', request }),
+    ...playerEvents,
+    { kind: 'received', at: 6100, connectionId: 10, frame: { type: 'move' } },
+    ...['n1', 'n2', 'n3'].map((nodeId) =>
+      createRequest(9050, '/v1/rooms/b/questions/1/ruling?replica=local', 200, { nodeId, body: ruling }),
+    ),
+    createRequest(7650, '/v1/rooms/b/questions/1/ruling?wait_ms=2', 200, { body: ruling }),
+  ];
+  return { ruling, events };
+}
+
 /** Returns a correct history. Room `r` has three questions: undisturbed, during a pause and during a kill. @returns {Json[]} */
 export function createHistory() {
   const questions = [1, 2, 3];
-  const rulings = questions.map(createRuling);
+  const buzzerRoom = createBuzzerRoom();
+  const rulings = [...questions.map(createRuling), buzzerRoom.ruling];
   const feedEvents = [
     ...rulings.map((ruling) => ({ type: 'ruling', ...ruling })),
+    { type: 'late_winner', room_id: 'b', question: 1, late_answer: { player_id: 'late', reaction_us: 150_000 } },
     ...[1, 2, 2].map((question) => ({ type: 'erased', room_id: 'm', question })),
     ...['room_closed', 'room_deleted'].map((type) => ({ type, room_id: 'm' })),
   ].map((event, index) => ({ position: index + 1, ...event }));
@@ -185,12 +252,13 @@ export function createHistory() {
     ]),
     ...questions.flatMap(createRound),
     ...createModeratedRoom(),
+    ...buzzerRoom.events,
     { kind: 'connect', at: 3400, connectionId: 5, roomId: 'r', playerId: 'fast', sessionId: 'reloaded', nodeId: 'n3' },
     { kind: 'received', at: 3410, connectionId: 5, frame: { type: 'welcome' } },
     { kind: 'outage', startAt: 2020, at: 2700, nodeId: 'n1', cause: 'pause' },
     { kind: 'fault', startAt: 2020, at: 2700, nodeId: 'n1', action: 'pause' },
     { kind: 'fault', startAt: 3020, at: 3700, nodeId: 'n2', action: 'kill' },
-    createRequest(4000, '/v1/feeds/0?limit=3', 200, { body: { rulings } }),
+    createRequest(4000, '/v1/feeds/0?limit=3', 200, { body: { rulings: rulings.slice(0, 3) } }),
     { kind: 'audit', at: 9000 },
     createRequest(9200, '/v1/feeds/0/events?limit=9', 200, { body: { events: feedEvents } }),
     createRequest(9200, '/v1/feeds/0?limit=100', 200, { body: { rulings } }),

@@ -1,0 +1,56 @@
+// The rows of the table of waits in docs/guarantees.md.
+import assert from 'node:assert/strict';
+import { RECONNECT_ALLOWANCE_MS } from '../checks/model.js';
+import { Host } from '../host.js';
+import { readClock, sleep } from '../time.js';
+import { Game, SHORT_ALLOWANCE } from './game.js';
+
+/** @import {ManualClient} from './game.js' */
+
+const WINDOW_MS = 300;
+const DEADLINE_MS = WINDOW_MS + SHORT_ALLOWANCE.max_link_delay_ms;
+const MAX_SERVICE_LAG_MS = 1500;
+
+/**
+ * Expects a question that awaits only player `a` to last from `minMs` to `maxMs`.
+ * @param {import('../cluster.js').Cluster} cluster @param {number} minMs @param {number} maxMs
+ * @param {(client: ManualClient, game: Game, isOpen: () => boolean) => unknown} playQuestion Starts at the prompt.
+ */
+async function expectDuration(cluster, minMs, maxMs, playQuestion) {
+  const game = await Game.create(new Host(cluster.manifest), SHORT_ALLOWANCE);
+  const [client, other] = [await game.joinPlayer('a'), await game.joinPlayer('b')];
+  const requestedAt = readClock();
+  await game.openQuestion({ answer_window_ms: WINDOW_MS });
+  await Promise.all([client.readFrame('prompt'), other.readFrame('prompt')]);
+  other.sendFrame({ type: 'pass', question: 1 });
+  let isOpen = true;
+  const playing = playQuestion(client, game, () => isOpen);
+  const { status } = await game.host.sendOnce(
+    'GET',
+    `${game.getQuestionPath()}/ruling?wait_ms=${maxMs + MAX_SERVICE_LAG_MS}`,
+  );
+  const durationMs = readClock() - requestedAt;
+  isOpen = false;
+  await playing;
+  assert.ok(status === 200 && durationMs >= minMs, `status ${status} after ${durationMs} ms`);
+}
+
+/** @type {import('./game.js').ClusterProbes} */
+export const WAIT_PROBES = {
+  'a closed page is awaited until its ordinary deadline': (cluster) =>
+    expectDuration(cluster, DEADLINE_MS, DEADLINE_MS, (client) => client.closeSocket(1001)),
+
+  'a lost player is awaited for one reconnect allowance': (cluster) =>
+    expectDuration(cluster, RECONNECT_ALLOWANCE_MS, DEADLINE_MS + RECONNECT_ALLOWANCE_MS, (client) =>
+      client.socket.terminate(),
+    ),
+
+  'a player who keeps rejoining is awaited for at most two reconnect allowances': (cluster) =>
+    expectDuration(cluster, DEADLINE_MS, DEADLINE_MS + 2 * RECONNECT_ALLOWANCE_MS, async (client, game, isOpen) => {
+      client.socket.terminate();
+      for (let nodeIndex = 1; isOpen(); nodeIndex++) {
+        await sleep(2000);
+        (await game.joinPlayer('a', nodeIndex)).socket.terminate();
+      }
+    }),
+};
