@@ -2,10 +2,12 @@ package io.fairbuzz.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fairbuzz.cli.launcher.JavaCommand;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.loadtest.history.HistoryFile;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.protocol.host.HostJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +20,16 @@ record BackgroundLoad(Process process, Path logFile, int roundCount) implements 
 
     /** Returns once the first round has ended. */
     static BackgroundLoad startLoad(Path manifestFile, int roundCount) throws IOException, InterruptedException {
+        return startLoad(manifestFile, roundCount, "{}");
+    }
+
+    /** The fields of the JSON object {@code overrides} replace those of the default workload. */
+    static BackgroundLoad startLoad(Path manifestFile, int roundCount, String overrides)
+            throws IOException, InterruptedException {
+        ObjectNode workload = (ObjectNode) HostJson.MAPPER.readTree(formatWorkload(roundCount));
+        workload.setAll((ObjectNode) HostJson.MAPPER.readTree(overrides));
         Path directory = Files.createTempDirectory(manifestFile.getParent(), "load-");
-        Path workloadFile = Files.writeString(directory.resolve("workload.json"), formatWorkload(roundCount));
+        Path workloadFile = Files.writeString(directory.resolve("workload.json"), workload.toString());
         Path logFile = directory.resolve("load.log");
         List<String> arguments =
                 List.of("load", "--workload=" + workloadFile, "--output=" + directory, "--cluster=" + manifestFile);

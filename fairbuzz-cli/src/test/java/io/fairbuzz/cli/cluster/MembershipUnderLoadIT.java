@@ -107,6 +107,8 @@ class MembershipUnderLoadIT extends ClusterFixture {
                 assertThat(room.players)
                         .anyMatch(
                                 player -> player.leftAt > killedAt - 1_000_000 && player.leftAt < killedAt + 7_000_000);
+                // The reconnect allowance, max_link_delay_ms, and 4 s for the election.
+                assertThat(wait.maxMillis()).isLessThan(8_200 + 3_000 + 4_000);
                 assertThat(ruledAt).isBetween(killedAt, restartedAt);
             });
         }

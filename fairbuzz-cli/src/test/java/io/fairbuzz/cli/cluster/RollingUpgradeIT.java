@@ -1,0 +1,143 @@
+package io.fairbuzz.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.cli.Main;
+import io.fairbuzz.cli.launcher.JavaCommand;
+import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.client.host.HostClientOptions;
+import io.fairbuzz.loadtest.faults.Polling;
+import io.fairbuzz.protocol.cluster.ClusterManifest;
+import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replaces the nodes of release 0.2.0, whose launcher .ci/run passes in {@code FAIRBUZZ_PREVIOUS_BIN}, under load. */
+@Tag("slow")
+@Timeout(480)
+@EnabledIfEnvironmentVariable(named = "FAIRBUZZ_PREVIOUS_BIN", matches = ".+")
+class RollingUpgradeIT {
+    private static final int PREVIOUS_PROTOCOL_VERSION = 2;
+    private static final int ROUND_COUNT = 40;
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    private static final Duration UPGRADED_LOAD_DURATION = Duration.ofSeconds(30);
+    private static final String ORDINARY_WORKLOAD = """
+        {"rooms": 12, "players": 400, "churn_per_round": 0.01, "judgement_share": 0.5}
+        """;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final List<Process> processes = new ArrayList<>();
+
+    @AfterEach
+    void stopProcesses() {
+        processes.stream()
+                .flatMap(process -> Stream.concat(process.descendants(), Stream.of(process.toHandle())))
+                .toList()
+                .forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+
+    @Test
+    void upgradesOneNodeAtATimeAndLosesNoAnswerOrWrite() throws Exception {
+        Path manifestFile = directory.resolve(ClusterManifest.FILE_NAME);
+        // With four nodes, each shard also has a gateway that is none of its replicas.
+        startProcess(
+                "launcher",
+                List.of(
+                        System.getenv("FAIRBUZZ_PREVIOUS_BIN"),
+                        "cluster",
+                        "start",
+                        "--nodes=4",
+                        "--base-port=0",
+                        "--data-dir=" + directory,
+                        "--set=node.warm_up_ms=0"));
+        Polling.waitUntil(() -> Files.exists(manifestFile), "cluster.json", TIMEOUT);
+        ClusterManifest manifest = ClusterManifest.readFile(manifestFile);
+        HostClientOptions options = HostClientOptions.of(
+                manifest.nodes().stream()
+                        .map(node -> URI.create(node.httpUrl()))
+                        .toList(),
+                manifest.apiKey());
+
+        try (var admin = new AdminClient(options);
+                var host = new HostClient(options);
+                var ordinaryLoad = BackgroundLoad.startLoad(manifestFile, ROUND_COUNT, ORDINARY_WORKLOAD);
+                var buzzerLoad = BackgroundLoad.startLoad(manifestFile, ROUND_COUNT, formatBuzzerWorkload(0));
+                var moderator = new BackgroundModerator(host)) {
+            for (NodeEntry node : manifest.nodes()) {
+                moderator.waitForFurtherRooms(8);
+                assertThat(admin.getStatus().protocolVersion()).isEqualTo(PREVIOUS_PROTOCOL_VERSION);
+                upgradeNode(node);
+                int nodeIndex = manifest.nodes().indexOf(node);
+                Polling.waitUntil(
+                        () -> host.sendOnce(nodeIndex, "GET", "/readyz", null)
+                                        .handle((response, _) -> response != null && response.status() == 200)
+                                        .join()
+                                && admin.getStatus().risks().isEmpty(),
+                        "no risk after the upgrade of " + node.nodeId(),
+                        TIMEOUT);
+            }
+            Polling.waitUntil(
+                    () -> admin.getStatus().protocolVersion() > PREVIOUS_PROTOCOL_VERSION,
+                    "a higher protocol_version",
+                    TIMEOUT);
+            // The checker expects a successor from past the cutoff, which only this version's rulings have. The
+            // moderator
+            // judges the earlier buzzer questions.
+            try (var judgedLoad = BackgroundLoad.startLoad(manifestFile, 8, formatBuzzerWorkload(1))) {
+                Thread.sleep(UPGRADED_LOAD_DURATION);
+                moderator.waitForFurtherRooms(1);
+                ordinaryLoad.assertStillPlaying();
+                buzzerLoad.assertStillPlaying();
+                judgedLoad.assertPassed();
+            }
+
+            moderator.assertWritesAreStored(manifest.nodes().size());
+            ordinaryLoad.assertPassed();
+            buzzerLoad.assertPassed();
+            assertThat(processes).allMatch(Process::isAlive);
+            assertThat(Main.createCommandLine().execute("status", "--cluster=" + manifestFile))
+                    .isZero();
+        }
+    }
+
+    private static String formatBuzzerWorkload(double judgementShare) {
+        return """
+        {"seed": 62, "rooms": 20, "players": 200, "churn_per_round": 0.01, "judgement_share": %s,
+         "question": {"answer_window_ms": 1500, "close_after": {"answer_count": 1, "trailing_ms": 100}},
+         "reaction_ms": {"distribution": "uniform", "min": 150, "max": 1200}}
+        """.formatted(judgementShare);
+    }
+
+    private void upgradeNode(NodeEntry node) throws IOException {
+        ProcessHandle previousProcess = ProcessHandle.of(node.pid()).orElseThrow();
+        previousProcess.destroy();
+        previousProcess.onExit().join();
+        List<String> jvmOptions = new ArrayList<>(List.of("-Xmx1g", "-XX:ActiveProcessorCount=2"));
+        jvmOptions.addAll(JavaCommand.readNodeJvmOptions());
+        List<String> arguments = List.of("node", "--config", node.command().getLast());
+        startProcess(node.nodeId(), JavaCommand.buildCommand(List.of(), jvmOptions, arguments));
+    }
+
+    private void startProcess(String logName, List<String> command) throws IOException {
+        processes.add(new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve(logName + ".log").toFile())
+                .start());
+    }
+}
