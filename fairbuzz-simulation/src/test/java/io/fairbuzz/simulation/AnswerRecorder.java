@@ -169,7 +169,8 @@ final class AnswerRecorder {
         if (abandonedAt != 0
                 && abandonedAt < question.record.ruledAt
                 && "late".equals(record.reply)
-                && !question.listFaults().isEmpty()) {
+                && !question.listFaults().isEmpty()
+                && wasHeldByFaultyNode()) {
             // A faulty node held the only copy, because the player ended the session that would have resent it.
             player.record.interruptions.add(
                     new Interruption(Interruption.Cause.ABSENCE, abandonedAt, abandonedAt + 1, 0, 0));
@@ -203,6 +204,15 @@ final class AnswerRecorder {
     @Override
     public String toString() {
         return question + " player=" + player.id + " link=" + player.link.kind + " " + intent;
+    }
+
+    /** Returns whether a fault hit the node of each connection that had the answer when its session ended. */
+    private boolean wasHeldByFaultyNode() {
+        return player.sockets.stream()
+                .filter(socket -> socket.welcomedAt <= abandonedAt && socket.closedAt >= abandonedAt)
+                .allMatch(socket -> question.listFaults().stream()
+                        .anyMatch(fault -> fault.nodes().contains(socket.node)
+                                && fault.overlapsInterval(record.inputAt, question.record.ruledAt)));
     }
 
     private void recordVerdict(long reactionMicros, String reason, long seenAt) {
