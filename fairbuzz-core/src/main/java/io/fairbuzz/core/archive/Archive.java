@@ -135,6 +135,13 @@ public final class Archive {
                 ArchiveKeys.createJudgementRange(roomId, question), Integer.MAX_VALUE, StoredJudgement::read);
     }
 
+    /** Returns the outcome of the ruling {@code header} after the completed {@code judgements}. */
+    public QuestionOutcome readOutcome(RulingHeader header, List<StoredJudgement> judgements) {
+        return judgements.isEmpty()
+                ? readRuledOutcome(header)
+                : Objects.requireNonNull(judgements.getLast().outcome());
+    }
+
     /** Returns the outcome before any judgement. */
     public QuestionOutcome readRuledOutcome(RulingHeader header) {
         String winnerId = header.summary().winner();

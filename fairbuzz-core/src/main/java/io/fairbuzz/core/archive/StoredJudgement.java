@@ -3,6 +3,10 @@ package io.fairbuzz.core.archive;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,5 +33,12 @@ public record StoredJudgement(
     @Override
     public void write(BinaryWriter writer) {
         writer.writeNumber(sequence).writeString(playerId).writeString(reason).writeOptional(outcome);
+    }
+
+    public static Set<String> collectDisqualified(List<StoredJudgement> judgements) {
+        return judgements.stream()
+                .map(StoredJudgement::playerId)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
     }
 }

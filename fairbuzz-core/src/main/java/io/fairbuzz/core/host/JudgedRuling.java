@@ -8,7 +8,6 @@ import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
-import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.LateWinners;
 import java.util.List;
 
@@ -19,7 +18,7 @@ public record JudgedRuling(
     public static JudgedRuling load(Archive archive, RulingHeader header) {
         List<StoredJudgement> judgements = archive.listJudgements(
                 header.summary().roomId(), header.summary().question());
-        QuestionOutcome outcome = Judgements.findOutcome(archive, header, judgements);
+        QuestionOutcome outcome = archive.readOutcome(header, judgements);
         return new JudgedRuling(
                 header, judgements, outcome, new LateWinners(archive, header, judgements, outcome).listUnresolved());
     }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applies voids and disqualifications. Each is stored with the outcome after it, which no later release recomputes. */
@@ -44,13 +43,6 @@ public final class Judgements {
                 .orElse(null);
     }
 
-    /** Returns the outcome of the ruling {@code header} after the completed {@code judgements}. */
-    public static QuestionOutcome findOutcome(Archive archive, RulingHeader header, List<StoredJudgement> judgements) {
-        return judgements.isEmpty()
-                ? archive.readRuledOutcome(header)
-                : requireNonNull(judgements.getLast().outcome());
-    }
-
     /** Returns whether the player had a seat at the opening of the question, or has a bound answer. */
     public static boolean isParticipant(Archive archive, Room room, int question, String playerId) {
         Question open = room.findOpenQuestion(question);
@@ -69,7 +61,7 @@ public final class Judgements {
             return false;
         }
         if (playerId != null
-                && (collectDisqualified(earlier).size() >= MAX_DISQUALIFICATION_COUNT
+                && (StoredJudgement.collectDisqualified(earlier).size() >= MAX_DISQUALIFICATION_COUNT
                         || !isParticipant(archive, room, question, playerId))) {
             return false;
         }
@@ -95,13 +87,14 @@ public final class Judgements {
 
     private StoredJudgement completeJudgement(
             RulingHeader header, List<StoredJudgement> earlier, StoredJudgement judgement) {
-        QuestionOutcome outcome = findOutcome(archive, header, earlier);
+        QuestionOutcome outcome = archive.readOutcome(header, earlier);
         RankingEntry winner = outcome.winner();
         boolean replacesWinner = winner != null && winner.playerId().equals(judgement.playerId());
         if (judgement.playerId() == null) {
             outcome = QuestionOutcome.VOID;
         } else if (replacesWinner) {
-            outcome = findNextWinner(header, requireNonNull(winner).rank(), collectDisqualified(earlier));
+            outcome =
+                    findNextWinner(header, requireNonNull(winner).rank(), StoredJudgement.collectDisqualified(earlier));
         }
         StoredJudgement completed =
                 new StoredJudgement(judgement.sequence(), judgement.playerId(), judgement.reason(), outcome);
@@ -159,12 +152,5 @@ public final class Judgements {
             }
         }
         return null;
-    }
-
-    public static Set<String> collectDisqualified(List<StoredJudgement> judgements) {
-        return judgements.stream()
-                .map(StoredJudgement::playerId)
-                .filter(Objects::nonNull)
-                .collect(Collectors.toSet());
     }
 }

@@ -36,13 +36,13 @@ public final class LateWinners {
         this.roomId = header.summary().roomId();
         this.question = header.summary().question();
         this.outcome = outcome;
-        this.disqualified = Judgements.collectDisqualified(judgements);
+        this.disqualified = StoredJudgement.collectDisqualified(judgements);
     }
 
     public static LateWinners load(Archive archive, RulingHeader header) {
         List<StoredJudgement> judgements = archive.listJudgements(
                 header.summary().roomId(), header.summary().question());
-        return new LateWinners(archive, header, judgements, Judgements.findOutcome(archive, header, judgements));
+        return new LateWinners(archive, header, judgements, archive.readOutcome(header, judgements));
     }
 
     /** Returns the reported answers that no later judgement has made irrelevant. */

@@ -6,7 +6,6 @@ import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
-import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.log.ShardState;
@@ -137,7 +136,7 @@ final class RulingReplay {
     /** Returns the players who were disqualified from the open {@code question}. */
     Set<String> findEarlyDisqualifications(int question) {
         return wasJudgedWhileOpen(question)
-                ? Judgements.collectDisqualified(archive.listJudgements(roomId, question))
+                ? StoredJudgement.collectDisqualified(archive.listJudgements(roomId, question))
                 : Set.of();
     }
 

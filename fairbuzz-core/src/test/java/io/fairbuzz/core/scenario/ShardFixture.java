@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /** One room on one replica with two gateways, a manual clock and a log whose commits can be held. Every packet passes through its codec. */
 final class ShardFixture implements ReplicaEnvironment {
@@ -61,7 +61,7 @@ final class ShardFixture implements ReplicaEnvironment {
         final long id;
         final Gateway core;
         final SilenceMonitor silenceMonitor = new SilenceMonitor();
-        final AtomicLong acceptanceLease = silenceMonitor.addAcceptanceLease();
+        final LongConsumer acceptanceLease = silenceMonitor.addAcceptanceLease();
         final Queue<Runnable> inbox = new ArrayDeque<>();
         boolean paused;
         boolean promptsHeld;
@@ -107,7 +107,7 @@ final class ShardFixture implements ReplicaEnvironment {
             if (!paused) {
                 while (!promptsHeld && core.sendQueuedPrompts()) {}
                 core.tick(now, new GatewayLoad(false, packetsQueued, false, 0));
-                acceptanceLease.set(core.getAcceptingUntil());
+                acceptanceLease.accept(core.getAcceptingUntil());
             }
         }
     }
