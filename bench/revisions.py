@@ -134,7 +134,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=2, help="generator processes; default: %(default)s")
     parser.add_argument("--rounds", type=int, default=4, help="default: %(default)s")
     parser.add_argument("--repeats", type=int, default=3, help="default: %(default)s")
-    parser.add_argument("--base-port", type=int, default=7400, help="the first of 13 ports; default: %(default)s")
+    parser.add_argument("--base-port", type=int, default=7400, help="the lowest port; default: %(default)s")
     parser.add_argument("--output", type=Path, default=ROOT_DIRECTORY / "target/revision-runs",
                         help="its directories variant-*-run-* are replaced")
     arguments = parser.parse_args()
