@@ -2,6 +2,7 @@ package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.server.transport.ProtocolVersions;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,11 @@ public class StaticCluster implements ClusterAdmin {
 
     public final ClusterView getView() {
         return view;
+    }
+
+    /** Records that every member runs this release. */
+    public final void raiseProtocolVersion() {
+        editMap(map -> map.protocolVersion = ProtocolVersions.SUPPORTED.max());
     }
 
     /** Adds or replaces a member. */
@@ -63,6 +69,7 @@ public class StaticCluster implements ClusterAdmin {
 
     private synchronized void editMap(Consumer<MapEditor> edit) {
         MapEditor map = new MapEditor(view.getMap());
+
         edit.accept(map);
         view.acceptChanges(Stream.ofNullable(map.computeChange("static")).toList());
     }

@@ -53,6 +53,7 @@ final class ScratchCluster implements AutoCloseable {
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
 
     void startNodes(Path directory) throws IOException, InterruptedException {
+        cluster.raiseProtocolVersion();
         cluster.addShard(SHARD, NODE_IDS);
         List<ShardHost> hosts = new ArrayList<>();
         for (String nodeId : NODE_IDS) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ClientMessageCodec;
+import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.fairbuzz.protocol.player.ServerMessage;
@@ -24,6 +25,7 @@ import java.util.regex.Pattern;
  */
 final class ScratchConnection implements AutoCloseable {
     private static final int TEXT_FRAME = 0x81;
+    private static final int CLOSE_FRAME = 0x88;
     private static final int PING_FRAME = 0x89;
     private static final int PONG_FRAME = 0x8A;
     private static final int READ_TIMEOUT_MILLIS = 10_000;
@@ -74,6 +76,16 @@ final class ScratchConnection implements AutoCloseable {
                 "");
         readResponse();
         sendMessage(new ClientMessage.Join(token, "session"));
+    }
+
+    /** Gives up the seat, and waits for the server to close. */
+    void leaveRoom() throws IOException {
+        sendFrame(
+                CLOSE_FRAME,
+                ByteBuffer.allocate(Short.BYTES)
+                        .putShort((short) CloseCodes.NORMAL)
+                        .array());
+        input.readAllBytes();
     }
 
     void sendMessage(ClientMessage message) throws IOException {

@@ -66,8 +66,10 @@ final class ScratchGame implements AutoCloseable {
             sendRequest(
                     getHost(index), "GET", getQuestionPath(roomIds.get(index), question) + "/ruling?wait_ms=5000", "");
         }
+        reconnectPlayer(random.nextInt(players.size()));
+        List<ClientMessage> answers = new ArrayList<>();
         for (Player player : players) {
-            respondToPrompt(player.connection());
+            answers.add(respondToPrompt(player.connection()));
         }
         for (Player player : players) {
             player.connection().readMessage(ServerMessage.Ruling.class);
@@ -78,6 +80,12 @@ final class ScratchGame implements AutoCloseable {
         callApi("GET", getQuestionPath(roomIds.getLast(), question) + "/ruling?limit=10", "");
 
         int index = random.nextInt(players.size());
+        players.get(index).connection().sendMessage(answers.get(index));
+        players.get(index).connection().leaveRoom();
+        reconnectPlayer(index);
+    }
+
+    private void reconnectPlayer(int index) throws IOException, MalformedMessageException {
         players.get(index).connection().close();
         players.set(index, connectPlayer(players.get(index).token()));
         players.get(index).connection().readMessage(ServerMessage.Welcome.class);
@@ -124,7 +132,7 @@ final class ScratchGame implements AutoCloseable {
     }
 
     /** Reactions stay within the upper bound's tolerance of 20 ms, so they are valid at once. A few are false starts. */
-    private void respondToPrompt(ScratchConnection connection) throws IOException, MalformedMessageException {
+    private ClientMessage respondToPrompt(ScratchConnection connection) throws IOException, MalformedMessageException {
         ServerMessage.Prompt prompt = connection.readMessage(ServerMessage.Prompt.class);
         connection.sendMessage(new ClientMessage.Displayed(prompt.question()));
         ClientMessage answer = new ClientMessage.Answer(
@@ -134,6 +142,7 @@ final class ScratchGame implements AutoCloseable {
         if (behavior == 1) {
             connection.sendMessage(answer);
         }
+        return answer;
     }
 
     private Player connectPlayer(String token) throws IOException {
