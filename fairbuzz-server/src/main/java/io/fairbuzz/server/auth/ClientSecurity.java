@@ -177,12 +177,12 @@ public final class ClientSecurity implements AutoCloseable {
                     .description("The Unix time at which the client port's certificate chain expires")
                     .baseUnit("seconds")
                     .register(registry);
-            Gauge.builder(
-                            "fairbuzz.tls.certificate.renewal.due",
-                            () -> tls.get().needsRenewal(Instant.now()) ? 1 : 0)
-                    .description("1 if the client port's certificate chain expires soon or is not valid, else 0")
-                    .register(registry);
         }
+        Gauge.builder(
+                        "fairbuzz.tls.certificate.renewal.due",
+                        () -> tls != null && tls.get().needsRenewal(Instant.now()) ? 1 : 0)
+                .description("1 if the client port's certificate chain expires soon or is not valid, else 0")
+                .register(registry);
     }
 
     /** Returns whether a file on disk is invalid, so that its previous content is still in use. */
