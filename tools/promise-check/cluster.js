@@ -115,9 +115,9 @@ export class Cluster {
     }
   }
 
-  /** @param {ClusterNode} node */
-  startNode(node) {
-    const child = this.#spawnProcess(node.command, node.node_id);
+  /** @param {ClusterNode} node @param {string[]} extraArguments */
+  startNode(node, extraArguments = []) {
+    const child = this.#spawnProcess([...node.command, ...extraArguments], node.node_id);
     node.pid = /** @type {number} */ (child.pid);
     child.on('exit', (code, signal) => {
       if (this.#stoppedPids.has(child.pid)) return;

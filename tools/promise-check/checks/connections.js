@@ -32,11 +32,14 @@ function mayHaveLostPrimary(model, connection, dueAt, endAt) {
   if (!model.faults.some((fault) => overlapsInterval(fault, endAt - RECONNECT_ALLOWANCE_MS, endAt))) return false;
   return model.faults.some(({ action, nodeId, startAt, at }) => {
     if (CLIENT_SIDE_ACTIONS.includes(action) || dueAt <= startAt || dueAt >= at) return false;
-    const read = model.roomReads.findLast(
-      (event) =>
-        event.body.room_id === connection.roomId && event.at <= startAt && event.at > startAt - MAX_PRIMARY_AGE_MS,
+    const reads = model.roomReads.filter(
+      (read) => read.body.room_id === connection.roomId && read.at > startAt - MAX_PRIMARY_AGE_MS,
     );
-    return !read || MULTI_NODE_ACTIONS.includes(action) || [connection.nodeId, read.body.primary].includes(nodeId);
+    const primaries = new Set(
+      reads.filter((_, index) => !(reads[index - 1]?.at > endAt)).map(({ body }) => body.primary),
+    );
+    const keptPrimary = reads[0]?.at <= startAt && primaries.size === 1 && !primaries.has(nodeId);
+    return !keptPrimary || MULTI_NODE_ACTIONS.includes(action) || connection.nodeId === nodeId;
   });
 }
 

@@ -57,6 +57,7 @@ function isPlausible(model, participation) {
 export function expectLateWinners(model, expect, events) {
   const reported = new Set();
   for (const { room_id, question, late_answer } of events.filter(({ type }) => type === 'late_winner')) {
+    if (!model.roomSettings.has(room_id)) continue; // A probe's room is not in the history.
     const round = model.getRound(room_id, question);
     const judgements = getConfirmedJudgements(round);
     const participation = round.participations.get(late_answer.player_id);

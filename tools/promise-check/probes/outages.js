@@ -1,6 +1,7 @@
 // Probes that need an idle cluster, or a fault at an exact point of a question.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
+import { waitUntilReady } from '../cluster.js';
 import { Host, isRetryable } from '../host.js';
 import { sleep, waitUntil } from '../time.js';
 import { createAnswer, Game, SHORT_ALLOWANCE } from './game.js';
@@ -43,6 +44,18 @@ async function expectLowerBoundAfter(cluster, serviceTimeMs, interruptPrimary) {
 
 /** @type {import('./game.js').ClusterProbes} */
 export const OUTAGE_PROBES = {
+  async "a restarted node that welcomes players answers the SDK's probe with 204, also during its warm-up"(cluster) {
+    const game = await Game.create(new Host(cluster.manifest));
+    const [node] = cluster.manifest.nodes;
+    await cluster.stopNode(node);
+    // The launcher turns the warm-up off on a machine with few cores.
+    cluster.startNode(node, ['--set', 'node.warm_up_ms=6000']);
+    await waitUntil(() => game.joinPlayer('a').catch(() => false), 'a welcome after the restart', 60_000, 100);
+    const { status } = await fetch(`${node.http_url}/v1/play`);
+    await waitUntilReady(cluster.manifest);
+    assert.equal(status, 204);
+  },
+
   'a 300 ms pause of the primary does not reset the lower bound': (cluster) =>
     expectLowerBoundAfter(cluster, 4000, (primary) => cluster.pauseNodes([primary], () => sleep(300))),
 

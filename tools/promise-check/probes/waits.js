@@ -25,14 +25,15 @@ async function expectDuration(cluster, minMs, maxMs, playQuestion) {
   other.sendFrame({ type: 'pass', question: 1 });
   let isOpen = true;
   const playing = playQuestion(client, game, () => isOpen);
-  const { status } = await game.host.sendOnce(
-    'GET',
-    `${game.getQuestionPath()}/ruling?wait_ms=${maxMs + MAX_SERVICE_LAG_MS}`,
-  );
+  await game.host.pollResource(`${game.getQuestionPath()}/ruling?wait_ms=30000`);
   const durationMs = readClock() - requestedAt;
   isOpen = false;
   await playing;
-  assert.ok(status === 200 && durationMs >= minMs, `status ${status} after ${durationMs} ms`);
+  const { evidence } = await game.readOutcome('a');
+  assert.ok(
+    durationMs >= minMs && durationMs <= maxMs + MAX_SERVICE_LAG_MS,
+    `${durationMs} ms, ${JSON.stringify(evidence)}`,
+  );
 }
 
 /** @type {import('./game.js').ClusterProbes} */
