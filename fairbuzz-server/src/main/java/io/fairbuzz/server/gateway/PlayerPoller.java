@@ -27,9 +27,9 @@ final class PlayerPoller implements EpollIoHandle {
     static final int MAX_WAKING_SOCKET_COUNT = 64;
 
     static final long BURST_POLL_INTERVAL_MICROS = 3_000;
-    private static final long MAX_BURST_POLL_INTERVAL_MICROS = 8_000;
+    private static final long MAX_BURST_POLL_INTERVAL_MICROS = 12_000;
     private static final long POLL_MICROS_PER_AWAITED_RESPONSE = 6;
-    static final long IDLE_POLL_INTERVAL_MICROS = 25_000;
+    static final long IDLE_POLL_INTERVAL_MICROS = 50_000;
 
     /** Hardly any answer arrives this soon after its prompt. */
     static final long MIN_RESPONSE_MICROS = 150_000;
