@@ -50,3 +50,13 @@ Four checks of the simulation were made strict again, and found:
 - Several errors in the checks themselves, such as ignoring a frame that was still in transit.
 
 An excluded player could miss a prompt during a fault, which the checker excused. They now get a `recap`.
+
+## Results
+
+Five runs of `random_faults` on 29ef853 (seeds 101 to 105, 200 faults) lost no answer and dropped no reply. Their p99 waits were
+23.6, 21.1, 22.5, 23.4 and 22.0 s, and the longest 45.7 s. Four nodes and the generator shared five cores.
+
+Of the fresh seeds 2,000,000 to 2,099,999 on fe958ac, two failed. One was the check that ignored a frame in transit. The other
+is open. In 2087069, one of three nodes is down, and the other two are each cut off from clients twice. A 900 ms player's
+attempts back off, and the join arrives 89 ms after the ruling. The allowance runs while any node hears clients; stopping it
+whenever the primary's node hears none is untried.
