@@ -485,6 +485,16 @@ paths:
           description: The node is ready.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/play:
+    get:
+      operationId: probePlayerEndpoint
+      summary: Succeeds while the node accepts joins. With a WebSocket handshake, the path serves the player protocol
+      security: []
+      responses:
+        "200":
+          description: The node is ready.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
 
 components:
   securitySchemes:

@@ -3,6 +3,7 @@ package io.fairbuzz.server;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.server.api.EndpointSelector;
 import io.fairbuzz.server.api.HostApi;
+import io.fairbuzz.server.api.NodeHealth;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.ClientSecurityConfig;
 import io.fairbuzz.server.cluster.ClusterAgent;
@@ -171,8 +172,11 @@ public final class Node implements AutoCloseable {
         addComponent(new RosterMigrator(shards, cluster, shardClient, config.nodeId()));
         addComponent(new RoomEraser(shards, cluster, shardClient, erasureInterval, meters));
 
+        NodeHealth health = new NodeHealth(
+                this::isReady,
+                () -> openClientPort.isDone() && openClientPort.join().isAcceptingJoins());
         HostApi hostApi = addComponent(new HostApi(
-                shardClient, cluster, control, transport, security, meters, this::isReady, defaultRetentionSeconds));
+                shardClient, cluster, control, transport, security, meters, health, defaultRetentionSeconds));
         EndpointSelector endpoints = new EndpointSelector(cluster);
         ClientPortOptions portOptions = new ClientPortOptions(
                 clientAddress,

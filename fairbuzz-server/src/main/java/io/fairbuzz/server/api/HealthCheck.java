@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** Answers {@code /healthz} or {@code /readyz} on the calling thread. */
+/** Answers {@code /healthz}, {@code /readyz} or a plain {@code GET /v1/play} on the calling thread. */
 record HealthCheck(String nodeId, BooleanSupplier isHealthy) implements Route.Handler {
     /** Tells a proxy which node of a group has responded; deploy/nginx.conf routes on it. */
     private static final String NODE_HEADER = "fairbuzz-node";
@@ -15,7 +15,8 @@ record HealthCheck(String nodeId, BooleanSupplier isHealthy) implements Route.Ha
     public CompletableFuture<FullHttpResponse> handleRequest(ApiRequest request) {
         if (!isHealthy.getAsBoolean()) {
             throw new ApiException(
-                    ErrorCode.UNAVAILABLE, "this node is not ready: it is starting, recovering, draining or stopping");
+                    ErrorCode.UNAVAILABLE,
+                    "this node is not ready: it is starting, recovering, overloaded, draining or stopping");
         }
         FullHttpResponse response = Responses.createJson(HttpResponseStatus.OK, Map.of("status", "ok"));
         response.headers().set(NODE_HEADER, nodeId);

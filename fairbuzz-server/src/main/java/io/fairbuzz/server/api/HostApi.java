@@ -20,7 +20,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 
 /** Everything that a node serves over HTTP, apart from the players' WebSocket. */
 public final class HostApi implements AutoCloseable {
@@ -33,7 +32,7 @@ public final class HostApi implements AutoCloseable {
     private final List<Route> routes = new ArrayList<>();
     private final HttpConnection.Services connectionServices;
 
-    /** {@code isReady} answers {@code GET /readyz}; it is called on event loops. {@code defaultRetentionSeconds} is 0 to keep rooms for ever. */
+    /** {@code defaultRetentionSeconds} is 0 to keep rooms for ever. */
     public HostApi(
             ShardClient shardClient,
             ClusterView cluster,
@@ -41,7 +40,7 @@ public final class HostApi implements AutoCloseable {
             NodeTransport transport,
             ClientSecurity security,
             PrometheusMeterRegistry registry,
-            BooleanSupplier isReady,
+            NodeHealth health,
             int defaultRetentionSeconds) {
         this(
                 shardClient,
@@ -50,7 +49,7 @@ public final class HostApi implements AutoCloseable {
                 transport,
                 security,
                 registry,
-                isReady,
+                health,
                 defaultRetentionSeconds,
                 MemoryLimits.DEFAULT);
     }
@@ -62,7 +61,7 @@ public final class HostApi implements AutoCloseable {
             NodeTransport transport,
             ClientSecurity security,
             PrometheusMeterRegistry registry,
-            BooleanSupplier isReady,
+            NodeHealth health,
             int defaultRetentionSeconds,
             MemoryLimits limits) {
         int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
@@ -96,12 +95,12 @@ public final class HostApi implements AutoCloseable {
                         admin,
                         restoredShards,
                         registry,
-                        isReady,
+                        health,
                         workers)
                 .getRoutes());
         routes.addAll(new BackupRoutes(shards, restoredShards, cluster).getRoutes());
         routes.addAll(new PageRoutes(workers).getRoutes());
-        Gauge.builder("fairbuzz.ready", () -> isReady.getAsBoolean() ? 1 : 0)
+        Gauge.builder("fairbuzz.ready", () -> health.isReady().getAsBoolean() ? 1 : 0)
                 .description("1 if the node is ready, else 0")
                 .register(registry);
         security.registerMeters(registry);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.cluster.ClusterAdmin;
 import io.fairbuzz.server.cluster.ClusterView;
@@ -22,7 +23,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 
 /** Health, metrics, cluster status and draining. */
 final class OperatorRoutes {
@@ -35,7 +35,7 @@ final class OperatorRoutes {
     private final RestoredShards restoredShards;
     private final FencedWrites drainWrites;
     private final PrometheusMeterRegistry registry;
-    private final BooleanSupplier isReady;
+    private final NodeHealth health;
     private final Executor workers;
 
     OperatorRoutes(
@@ -45,7 +45,7 @@ final class OperatorRoutes {
             ClusterAdmin admin,
             RestoredShards restoredShards,
             PrometheusMeterRegistry registry,
-            BooleanSupplier isReady,
+            NodeHealth health,
             Executor workers) {
         this.nodeId = nodeId;
         this.shardClient = shardClient;
@@ -53,14 +53,19 @@ final class OperatorRoutes {
         this.restoredShards = restoredShards;
         this.drainWrites = new FencedWrites(cluster, admin::getFencingToken);
         this.registry = registry;
-        this.isReady = isReady;
+        this.health = health;
         this.workers = workers;
     }
 
     List<Route> getRoutes() {
         return List.of(
                 new Route(HttpMethod.GET, "/healthz", Access.PUBLIC, new HealthCheck(nodeId, () -> true)),
-                new Route(HttpMethod.GET, "/readyz", Access.PUBLIC, new HealthCheck(nodeId, isReady)),
+                new Route(HttpMethod.GET, "/readyz", Access.PUBLIC, new HealthCheck(nodeId, health.isReady())),
+                new Route(
+                        HttpMethod.GET,
+                        PlayerProtocol.PATH,
+                        Access.PUBLIC,
+                        new HealthCheck(nodeId, health.isAcceptingJoins())),
                 new Route(
                         HttpMethod.GET,
                         "/metrics",

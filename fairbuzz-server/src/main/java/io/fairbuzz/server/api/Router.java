@@ -1,6 +1,5 @@
 package io.fairbuzz.server.api;
 
-import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -18,13 +17,9 @@ final class Router {
     /** Further ones are ignored. Each takes about 150 bytes of heap until the response. */
     private static final int MAX_QUERY_PARAMETER_COUNT = 32;
 
-    /**
-     * By method and path, the health route that answers a probe. HAProxy checks with OPTIONS, by default on "/". Player
-     * clients request their endpoint without a handshake.
-     */
-    private static final Map<HttpMethod, Map<String, String>> PROBE_PATHS = Map.of(
-            HttpMethod.OPTIONS, Map.of("/", "/readyz", "/readyz", "/readyz", "/healthz", "/healthz"),
-            HttpMethod.GET, Map.of(PlayerProtocol.PATH, "/readyz"));
+    /** By method and path, the health route that answers a probe. HAProxy checks with OPTIONS, by default on "/". */
+    private static final Map<HttpMethod, Map<String, String>> PROBE_PATHS =
+            Map.of(HttpMethod.OPTIONS, Map.of("/", "/readyz", "/readyz", "/readyz", "/healthz", "/healthz"));
 
     private final List<Route> routes;
     private final ClientSecurity security;

@@ -20,11 +20,14 @@ public final class ClientPort implements AutoCloseable {
     private final List<GatewayDriver> drivers;
     private final SocketServer server;
     private final PlayerMover mover;
+    private final SilenceMonitor silenceMonitor;
 
-    private ClientPort(List<GatewayDriver> drivers, SocketServer server, PlayerMover mover) {
+    private ClientPort(
+            List<GatewayDriver> drivers, SocketServer server, PlayerMover mover, SilenceMonitor silenceMonitor) {
         this.drivers = drivers;
         this.server = server;
         this.mover = mover;
+        this.silenceMonitor = silenceMonitor;
     }
 
     /** Starts one gateway for each event loop and binds the port. */
@@ -54,7 +57,7 @@ public final class ClientPort implements AutoCloseable {
         FunctionCounter.builder("fairbuzz.gateway.rebalancing.moves", mover, value -> (double) value.getMoveCount())
                 .description("Players asked to join another node to even out the load")
                 .register(options.meterRegistry());
-        return new ClientPort(drivers, server, mover);
+        return new ClientPort(drivers, server, mover, silenceMonitor);
     }
 
     public PlayerMover getPlayerMover() {
@@ -67,6 +70,11 @@ public final class ClientPort implements AutoCloseable {
 
     public int getPlayerConnectionCount() {
         return server.getPlayerConnectionCount();
+    }
+
+    /** Returns the condition under which this node's primaries count the reconnect allowance. */
+    public boolean isAcceptingJoins() {
+        return silenceMonitor.isAcceptingJoins(GatewayEventLoop.getNowMicros());
     }
 
     /** While {@code draining}, players are moved to other nodes, and joins are refused with close code 4002. */

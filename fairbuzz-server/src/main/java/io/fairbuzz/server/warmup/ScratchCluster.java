@@ -1,6 +1,7 @@
 package io.fairbuzz.server.warmup;
 
 import io.fairbuzz.server.api.HostApi;
+import io.fairbuzz.server.api.NodeHealth;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.KeyFile;
 import io.fairbuzz.server.cluster.ClusterView;
@@ -103,8 +104,8 @@ final class ScratchCluster implements AutoCloseable {
         StreamRouter router = new StreamRouter(transport, map);
         ShardHost shards = addComponent(new ShardHost(directory, replication, router, map, () -> true, meters));
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, map, shards));
-        HostApi hostApi =
-                addComponent(new HostApi(shardClient, map, cluster, transport, security, meters, () -> true, 0));
+        HostApi hostApi = addComponent(new HostApi(
+                shardClient, map, cluster, transport, security, meters, new NodeHealth(() -> true, () -> true), 0));
         ClientPort port = addComponent(ClientPort.start(
                 new ClientPortOptions(anyPort, 1, 1000, null, hostApi::configurePipeline, meters),
                 router,

@@ -44,10 +44,19 @@ final class ApiServer implements ShardClient, AutoCloseable {
     volatile Function<HostRequest, CompletableFuture<HostReply>> shard =
             _ -> CompletableFuture.completedFuture(new HostReply.Created(false));
     volatile boolean ready = true;
+    volatile boolean acceptingJoins = true;
 
     final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final HostApi api = new HostApi(
-            this, cluster.getView(), cluster, cluster.createTransport("n0"), security, meters, () -> ready, 0, LIMITS);
+            this,
+            cluster.getView(),
+            cluster,
+            cluster.createTransport("n0"),
+            security,
+            meters,
+            new NodeHealth(() -> ready, () -> acceptingJoins),
+            0,
+            LIMITS);
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

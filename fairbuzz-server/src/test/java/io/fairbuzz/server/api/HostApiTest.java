@@ -82,7 +82,7 @@ class HostApiTest {
             String path = String.join("/", route.segments())
                     .replace("{room_id}", ROOM_ID)
                     .replaceAll("\\{\\w+}", "1");
-            if (!path.startsWith("/v1") && !path.equals("/metrics")) {
+            if (path.equals("/v1/play") || (!path.startsWith("/v1") && !path.equals("/metrics"))) {
                 continue;
             }
             String method = route.method().name();

@@ -79,6 +79,16 @@ class HttpConnectionTest {
         assertThat(readStatusesUntilClose()).containsExactly(100, 201, 413);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void answersThePlayerProbeRegardlessOfReadiness(boolean acceptingJoins) throws IOException {
+        server.acceptingJoins = acceptingJoins;
+        server.ready = !acceptingJoins;
+        sendText("GET /v1/play HTTP/1.1\r\n\r\n");
+        socket.shutdownOutput();
+        assertThat(readStatusesUntilClose()).containsExactly(acceptingJoins ? 200 : 503);
+    }
+
     @Test
     void rejectsMalformedRequests() throws IOException {
         sendText("GET /sdk/%zz HTTP/1.1\r\n\r\n" + createHead(1, "Content-Length: many"));
@@ -92,8 +102,7 @@ class HttpConnectionTest {
                 "HEAD /readyz HTTP/1.0",
                 "OPTIONS /readyz HTTP/1.0",
                 "OPTIONS / HTTP/1.0",
-                "GET /readyz?probe=1 HTTP/1.1",
-                "GET /v1/play HTTP/1.1"
+                "GET /readyz?probe=1 HTTP/1.1"
             })
     void answersAProbeThatHasNoHeadersAndHalfCloses(String requestLine) throws IOException {
         for (boolean ready : List.of(true, false)) {
