@@ -25,13 +25,13 @@ const MULTI_NODE_ACTIONS = [
 const MAX_PRIMARY_AGE_MS = 1000;
 
 /**
- * A gateway that has lost the primary sends no frames. Returns whether a fault can explain that from `dueAt` to `endAt`.
- * @param {Model} model @param {ConnectionRecord} connection @param {number} dueAt @param {number} endAt
+ * A gateway that has lost the primary sends no frames. Returns whether a fault can explain a wait from `fromAt` to `endAt`.
+ * @param {Model} model @param {ConnectionRecord} connection @param {number} fromAt @param {number} dueAt @param {number} endAt
  */
-function mayHaveLostPrimary(model, connection, dueAt, endAt) {
+function mayHaveLostPrimary(model, connection, fromAt, dueAt, endAt) {
   if (!model.faults.some((fault) => overlapsInterval(fault, endAt - RECONNECT_ALLOWANCE_MS, endAt))) return false;
   return model.faults.some(({ action, nodeId, startAt, at }) => {
-    if (CLIENT_SIDE_ACTIONS.includes(action) || dueAt <= startAt || dueAt >= at) return false;
+    if (CLIENT_SIDE_ACTIONS.includes(action) || dueAt <= startAt || fromAt >= at) return false;
     const reads = model.roomReads.filter(
       (read) => read.body.room_id === connection.roomId && read.at > startAt - MAX_PRIMARY_AGE_MS,
     );
@@ -62,7 +62,8 @@ function expectTimelyFrames(model, expect, getTimeoutMs) {
       while (frames[nextIndex]?.kind === 'sent') nextIndex++;
       const endAt = (frames[nextIndex] ?? close ?? event).at;
       if (timeoutMs === undefined || model.hasOutage(nodeId, event.at, endAt)) continue;
-      if (endAt > event.at + timeoutMs && mayHaveLostPrimary(model, connection, event.at + timeoutMs, endAt)) continue;
+      if (endAt > event.at + timeoutMs && mayHaveLostPrimary(model, connection, event.at, event.at + timeoutMs, endAt))
+        continue;
       const rawWaitMs = endAt - event.at;
       let waitMs = Math.round(
         rawWaitMs - (rawWaitMs > maxWaitMs || rawWaitMs > timeoutMs ? model.getCheckerLagMs(event.at, endAt) : 0),

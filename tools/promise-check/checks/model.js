@@ -235,6 +235,8 @@ export class Model {
     const { roomId, playerId } = connection;
     connection.frames.push(event);
     if (frame.type === 'welcome') {
+      // The proxy passes the handshake for a stopped node to another.
+      connection.nodeId = frame.endpoint?.match(/\/(n\d+)\/v1\/play$/)?.[1] ?? connection.nodeId;
       const session = this.getSessions(roomId, playerId).find(({ sessionId }) => sessionId === connection.sessionId);
       if (session) session.at = Math.min(session.at, at);
     }

@@ -28,14 +28,17 @@ export function runProtocolProbes(host) {
 
 /** @param {import('../cluster.js').Cluster} cluster */
 export async function runProbes(cluster) {
-  const results = await runProtocolProbes(new Host(cluster.manifest));
+  /** @type {import('../main.js').Result[]} */
+  const results = [];
   const runInOrder = async (/** @type {import('./game.js').ClusterProbes} */ probes) => {
     for (const [evidence, probe] of Object.entries(probes)) {
       await closeAllClients();
       results.push(await runProbe(evidence, () => probe(cluster)));
     }
   };
+  // Other probes leave lost players on shards that hear no client, which stops those shards' waits for up to 7 s.
   await runInOrder(WAIT_PROBES);
+  results.push(...(await runProtocolProbes(new Host(cluster.manifest))));
   await runInOrder(LAUNCHER_PROBES);
   await cluster.restartAllNodes();
   await runInOrder(OUTAGE_PROBES);

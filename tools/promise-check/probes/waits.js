@@ -30,6 +30,7 @@ async function expectDuration(cluster, minMs, maxMs, playQuestion) {
   isOpen = false;
   await playing;
   const { evidence } = await game.readOutcome('a');
+  await game.host.sendRequest('POST', `${game.roomPath}/close`);
   assert.ok(
     durationMs >= minMs && durationMs <= maxMs + MAX_SERVICE_LAG_MS,
     `${durationMs} ms, ${JSON.stringify(evidence)}`,
