@@ -3,6 +3,9 @@ package io.fairbuzz.server.warmup;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Queue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -13,7 +16,10 @@ import java.util.concurrent.atomic.AtomicReference;
  * pauses when that space is full, which is nearly always during a burst.
  */
 public final class CollectionScheduler implements AutoCloseable {
-    private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
+    private static final long SAMPLE_INTERVAL_MILLIS = 500;
+
+    /** Rooms with a slow link close up to a second after a burst, and allocate too little to be noticed. */
+    private static final int QUIET_SAMPLE_COUNT = 3;
 
     // In percent of the eden space.
     private static final int MAX_QUIET_GROWTH_PERCENT = 4;
@@ -27,7 +33,8 @@ public final class CollectionScheduler implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("gc-scheduler").daemon().factory());
 
-    private long previousUsedBytes = Long.MAX_VALUE;
+    private final Queue<Long> earlierUsedBytes =
+            new ArrayDeque<>(Collections.nCopies(QUIET_SAMPLE_COUNT, Long.MAX_VALUE));
 
     CollectionScheduler() {}
 
@@ -48,8 +55,8 @@ public final class CollectionScheduler implements AutoCloseable {
 
     /** Returns whether to collect now. */
     boolean recordSample(long usedBytes, long capacityBytes) {
-        long growthBytes = usedBytes - previousUsedBytes;
-        previousUsedBytes = usedBytes;
+        long growthBytes = usedBytes - earlierUsedBytes.remove();
+        earlierUsedBytes.add(usedBytes);
         return growthBytes >= 0
                 && 100 * growthBytes <= MAX_QUIET_GROWTH_PERCENT * capacityBytes
                 && 100 * usedBytes >= MIN_USED_PERCENT * capacityBytes;

@@ -11,12 +11,12 @@ import org.junit.jupiter.api.Test;
 class CollectionSchedulerTest {
     @Test
     void collectsOnceABurstHasEnded() {
-        assertThat(listCollections(5, 6, 30, 55, 57, 0, 1)).containsExactly(57);
+        assertThat(listCollections(5, 6, 30, 55, 57, 58, 59, 0, 1)).containsExactly(59);
     }
 
     @Test
     void collectsIdleGarbageBeforeItLeavesTooLittleForABurst() {
-        assertThat(listCollections(31, 33, 35)).containsExactly(35);
+        assertThat(listCollections(31, 32, 33, 34, 35)).containsExactly(35);
     }
 
     @Test
