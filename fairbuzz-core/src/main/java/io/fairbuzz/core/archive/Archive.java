@@ -230,12 +230,12 @@ public final class Archive {
     /** Returns null for a player who was neither seated at the opening nor bound by an answer. */
     public @Nullable PlayerResult findResult(RulingHeader header, String playerId) {
         int pageCount = ResultPages.countPages(header);
-        if (pageCount <= 1) {
-            return pageCount == 0 ? null : findInPage(header, 0, playerId);
-        }
         ResultWriter writer = findUnfinishedWriter(header);
         if (writer != null) {
             return writer.results.findResult(playerId);
+        }
+        if (pageCount <= 1) {
+            return pageCount == 0 ? null : findInStoredPage(header, 0, playerId);
         }
         BinaryReader bucket = requireValue(ArchiveKeys.createIndexKey(
                 header.summary().roomId(), header.summary().question(), ResultPages.selectBucket(playerId, pageCount)));
@@ -243,7 +243,7 @@ public final class Archive {
         while (result == null && bucket.hasRemaining()) {
             boolean matches = bucket.readLong() == ResultPages.getFingerprint(playerId);
             int page = bucket.readInt();
-            result = matches ? findInPage(header, page, playerId) : null;
+            result = matches ? findInStoredPage(header, page, playerId) : null;
         }
         return result;
     }
@@ -295,8 +295,10 @@ public final class Archive {
         return new BackupTransfer(store, rooms).importPage(values);
     }
 
-    private @Nullable PlayerResult findInPage(RulingHeader header, int page, String playerId) {
-        for (PlayerResult result : readPage(header, page)) {
+    private @Nullable PlayerResult findInStoredPage(RulingHeader header, int page, String playerId) {
+        BinaryReader reader = openStoredPage(header, page);
+        for (int count = reader.readInt(); count > 0; count--) {
+            PlayerResult result = PlayerResult.read(reader);
             if (result.playerId().equals(playerId)) {
                 return result;
             }
@@ -320,9 +322,12 @@ public final class Archive {
         if (writer != null) {
             return writer.getPage(page);
         }
+        return openStoredPage(header, page).readList(PlayerResult::read);
+    }
+
+    private BinaryReader openStoredPage(RulingHeader header, int page) {
         return requireValue(ArchiveKeys.createResultsKey(
-                        header.summary().roomId(), header.summary().question(), page))
-                .readList(PlayerResult::read);
+                header.summary().roomId(), header.summary().question(), page));
     }
 
     private BinaryReader requireValue(byte[] key) {

@@ -8,12 +8,16 @@ import java.util.function.BiConsumer;
 
 /** Stores one question's results in the layout of {@link ResultPages}, a page at a time. */
 final class ResultWriter {
+    /** Storing this many index buckets takes about as long as one page. */
+    private static final long BUCKETS_PER_PAGE = 32;
+
     final RulingHeader header;
 
     final QuestionResults results;
     private final int pageCount;
     private final BinaryWriter[] buckets;
     private int nextPage;
+    private int nextBucket;
 
     ResultWriter(RulingHeader header, QuestionResults results) {
         this.header = header;
@@ -42,10 +46,11 @@ final class ResultWriter {
         if (nextPage < pageCount) {
             return false;
         }
-        for (int bucket = 0; bucket < buckets.length; bucket++) {
-            put.accept(ArchiveKeys.createIndexKey(roomId, question, bucket), buckets[bucket].toByteArray());
+        long endBucket = Math.min(buckets.length, nextBucket + BUCKETS_PER_PAGE * maxPageCount);
+        for (; nextBucket < endBucket; nextBucket++) {
+            put.accept(ArchiveKeys.createIndexKey(roomId, question, nextBucket), buckets[nextBucket].toByteArray());
         }
-        return true;
+        return nextBucket == buckets.length;
     }
 
     /** For any thread. The writing thread may continue this writer meanwhile. */

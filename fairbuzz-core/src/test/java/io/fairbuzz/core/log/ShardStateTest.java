@@ -172,6 +172,19 @@ class ShardStateTest {
     }
 
     @Test
+    void indexThatIsStoredInSeveralStepsFindsThePlayers() {
+        var state = openQuestion(20_000);
+        var expected = closeQuestion(state).getResults();
+        var archive = state.getArchive();
+        while (archive.continueWrites()) {}
+
+        var header = archive.findRuling(ROOM, 1);
+        assertThat(expected.stream().map(result -> archive.findResult(header, result.playerId())))
+                .hasSize(20_000)
+                .isEqualTo(expected);
+    }
+
+    @Test
     void aCopyOfTheStoreGetsTheResultsThatAreNotYetStored() {
         var state = openQuestion(1_000);
         var expected = closeQuestion(state).getResults();
