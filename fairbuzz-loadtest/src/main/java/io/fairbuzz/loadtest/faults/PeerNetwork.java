@@ -2,12 +2,8 @@ package io.fairbuzz.loadtest.faults;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /**
  * Partitions a local cluster without root. Each node has one {@link TcpProxy} in front of its peer port, and dials from a loopback address of its own, by which the proxies identify it.
@@ -18,54 +14,59 @@ public final class PeerNetwork implements Closeable {
 
     private static final int ADDRESSES_PER_SUBNET = 250;
 
-    private record Peer(InetAddress sourceAddress, TcpProxy proxy) {}
+    /** Every node may dial every other on two lanes, and a proxied connection has two sockets. */
+    private static final int SOCKETS_PER_PEER = 4;
 
-    private final Map<NodeProcess, Peer> peers = new LinkedHashMap<>();
+    private static final int MAX_SOCKETS_PER_PROCESS = 10_000;
+
+    private final List<NodeProcess> nodes;
+    private final List<ProxyProcess> processes = new ArrayList<>();
 
     /** Starts the proxies and adds them to each node's command line. They take effect at the node's next restart. */
     public PeerNetwork(List<NodeProcess> nodes) throws IOException {
-        for (NodeProcess node : nodes) {
-            String address =
-                    "127.1." + peers.size() / ADDRESSES_PER_SUBNET + "." + (1 + peers.size() % ADDRESSES_PER_SUBNET);
-            peers.put(
-                    node,
-                    new Peer(
-                            InetAddress.ofLiteral(address),
-                            new TcpProxy(node.getHttpUrl().getPort() + PEER_PORT_OFFSET)));
+        this.nodes = List.copyOf(nodes);
+        List<Integer> ports = nodes.stream().map(PeerNetwork::getPeerPort).toList();
+        int proxiesPerProcess = Math.ceilDiv(MAX_SOCKETS_PER_PROCESS, SOCKETS_PER_PEER * Math.max(1, nodes.size()));
+        for (int start = 0; start < ports.size(); start += proxiesPerProcess) {
+            processes.add(new ProxyProcess(ports.subList(start, Math.min(ports.size(), start + proxiesPerProcess))));
         }
-        peers.forEach((source, peer) -> {
+        List<String> proxyAddresses = processes.stream()
+                .flatMap(process -> process.getAddresses().stream())
+                .toList();
+        for (NodeProcess source : nodes) {
             List<String> command = new ArrayList<>(source.getCommand());
-            command.addAll(List.of(
-                    "--set", "peer.source_address=" + peer.sourceAddress().getHostAddress()));
-            peers.forEach((target, other) -> {
-                if (target != source) {
-                    command.addAll(List.of(
-                            "--peer-route",
-                            target.getNodeId() + "=" + other.proxy().getAddress()));
+            command.addAll(List.of("--set", "peer.source_address=" + getSourceAddress(source)));
+            for (int index = 0; index < nodes.size(); index++) {
+                if (nodes.get(index) != source) {
+                    command.addAll(
+                            List.of("--peer-route", nodes.get(index).getNodeId() + "=" + proxyAddresses.get(index)));
                 }
-            });
+            }
             source.setCommand(command);
-        });
+        }
     }
 
     /** Blocks all traffic between {@code node} and the other nodes. */
     public void isolateNode(NodeProcess node) {
-        Peer isolated = Objects.requireNonNull(peers.get(node));
-        isolated.proxy().block();
-        peers.values().forEach(peer -> peer.proxy().blockSource(isolated.sourceAddress()));
+        processes.forEach(process -> process.setBlocked(getPeerPort(node), getSourceAddress(node), true));
     }
 
     /** Undoes one {@link #isolateNode}. */
     public void reconnectNode(NodeProcess node) {
-        Peer isolated = Objects.requireNonNull(peers.get(node));
-        isolated.proxy().unblock();
-        peers.values().forEach(peer -> peer.proxy().unblockSource(isolated.sourceAddress()));
+        processes.forEach(process -> process.setBlocked(getPeerPort(node), getSourceAddress(node), false));
     }
 
     @Override
     public void close() throws IOException {
-        for (Peer peer : peers.values()) {
-            peer.proxy().close();
-        }
+        processes.forEach(ProxyProcess::close);
+    }
+
+    private static int getPeerPort(NodeProcess node) {
+        return node.getHttpUrl().getPort() + PEER_PORT_OFFSET;
+    }
+
+    private String getSourceAddress(NodeProcess node) {
+        int index = nodes.indexOf(node);
+        return "127.1." + index / ADDRESSES_PER_SUBNET + "." + (1 + index % ADDRESSES_PER_SUBNET);
     }
 }
