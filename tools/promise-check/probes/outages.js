@@ -44,7 +44,7 @@ async function expectLowerBoundAfter(cluster, serviceTimeMs, interruptPrimary) {
 
 /** @type {import('./game.js').ClusterProbes} */
 export const OUTAGE_PROBES = {
-  async "a restarted node that welcomes players answers the SDK's probe with 204, also during its warm-up"(cluster) {
+  async "a restarted node that welcomes players answers the SDK's probe with 200, also during its warm-up"(cluster) {
     const game = await Game.create(new Host(cluster.manifest));
     const [node] = cluster.manifest.nodes;
     await cluster.stopNode(node);
@@ -53,7 +53,7 @@ export const OUTAGE_PROBES = {
     await waitUntil(() => game.joinPlayer('a').catch(() => false), 'a welcome after the restart', 60_000, 100);
     const { status } = await fetch(`${node.http_url}/v1/play`);
     await waitUntilReady(cluster.manifest);
-    assert.equal(status, 204);
+    assert.equal(status, 200);
   },
 
   'a 300 ms pause of the primary does not reset the lower bound': (cluster) =>
