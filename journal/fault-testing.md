@@ -45,6 +45,8 @@ it 2 cores of its own and the nodes 6. The 4-core setup was not repeated.
 
 ## Last runs
 
+Commits b9244cd and 483bf2f are not in the published history.
+
 | Run | Commit | Answers | Violations, wrong winners, eligible answers refused |
 |---|---|---|---|
 | 20,000 players, 8 faults, 3 nodes and 6 nodes | b9244cd, dcef0f6, b922645 | 195,004 each | 0, 0, 0 in all six runs |

@@ -62,8 +62,8 @@ final class BackupExporter {
             try (ZipOutputStream zip =
                     new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
                 zip.setLevel(1);
-                // An idempotency key is stored before its room, in the same or a lower shard, so descending order saves
-                // each room's key.
+                // An idempotency key is stored before its room, in the same or a lower shard.
+                // Descending order therefore saves each room's key.
                 for (ClusterStatus.ShardStatus shard : status.shards().reversed()) {
                     Long checkpointId = usesCheckpoints ? client.createCheckpoint(shard.shard()) : null;
                     index.pageCounts().put(shard.shard(), saveShard(shard.shard(), checkpointId, zip));

@@ -83,6 +83,6 @@ record RestoreHistory(
     private static boolean isSameEvent(FeedEvent restored, FeedEvent original) {
         return original.equals(restored)
                 || original.equals(FeedEvent.withoutOutcome(
-                        restored.position(), "erased", restored.roomId(), restored.question()));
+                        restored.position(), "erased", restored.roomId(), restored.question(), false));
     }
 }

@@ -96,9 +96,7 @@ final class ArchiveKeys {
     }
 
     static String parseLatePlayerId(byte[] lateAnswerKey) {
-        BinaryReader reader = new BinaryReader(lateAnswerKey);
-        reader.readByte();
-        reader.readString();
+        BinaryReader reader = skipRoomId(lateAnswerKey);
         reader.readInt();
         return reader.readString();
     }

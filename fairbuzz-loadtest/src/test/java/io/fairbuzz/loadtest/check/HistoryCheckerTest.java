@@ -134,7 +134,8 @@ class HistoryCheckerTest {
                                     false,
                                     null,
                                     List.of(),
-                                    List.of())));
+                                    List.of(),
+                                    false)));
                 }),
                 new Defect(Violation.WRONG_JUDGEMENT, "wrong winner in a frame", room -> {
                     room.addJudgements();

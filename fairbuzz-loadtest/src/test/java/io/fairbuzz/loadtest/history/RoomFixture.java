@@ -62,11 +62,11 @@ public final class RoomFixture {
         JudgementHistory history = new JudgementHistory();
         history.acknowledged.add(judgement);
         history.events.add(
-                new FeedEvent(1, "ruling", "room", 1, "digest", null, false, "a", null, null, null, null, null));
-        history.events.add(
-                new FeedEvent(2, "judgement", "room", 1, "digest", null, false, "b", null, null, "a", judgement, null));
+                new FeedEvent(1, "ruling", "room", 1, "digest", null, false, "a", null, null, null, null, null, false));
+        history.events.add(new FeedEvent(
+                2, "judgement", "room", 1, "digest", null, false, "b", null, null, "a", judgement, null, false));
         for (String type : List.of("erased", "room_closed", "room_deleted")) {
-            history.events.add(FeedEvent.withoutOutcome(history.events.size() + 1, type, "deleted", null));
+            history.events.add(FeedEvent.withoutOutcome(history.events.size() + 1, type, "deleted", null, false));
         }
         history.deletions.add(new JudgementHistory.Deletion(
                 "deleted", new ArrayList<>(List.of(410)), new ArrayList<>(List.of(410, 503))));

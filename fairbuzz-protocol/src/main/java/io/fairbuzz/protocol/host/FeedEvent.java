@@ -26,41 +26,6 @@ public record FeedEvent(
         @Nullable Judgement judgement,
         @Nullable LateAnswer lateAnswer,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing) {
-    public FeedEvent(
-            long position,
-            String type,
-            String roomId,
-            @Nullable Integer question,
-            @Nullable String digest,
-            @Nullable String closeReason,
-            @Nullable Boolean voided,
-            @Nullable String winner,
-            @Nullable List<String> winnerFlags,
-            @Nullable Boolean winnerVerified,
-            @Nullable String previousWinner,
-            @Nullable Judgement judgement,
-            @Nullable LateAnswer lateAnswer) {
-        this(
-                position,
-                type,
-                roomId,
-                question,
-                digest,
-                closeReason,
-                voided,
-                winner,
-                winnerFlags,
-                winnerVerified,
-                previousWinner,
-                judgement,
-                lateAnswer,
-                false);
-    }
-
-    public static FeedEvent withoutOutcome(long position, String type, String roomId, @Nullable Integer question) {
-        return withoutOutcome(position, type, roomId, question, false);
-    }
-
     public static FeedEvent withoutOutcome(
             long position, String type, String roomId, @Nullable Integer question, boolean judgementsMayBeMissing) {
         return new FeedEvent(
@@ -83,6 +48,19 @@ public record FeedEvent(
     public static FeedEvent createLateWinner(
             long position, String roomId, int question, String digest, LateAnswer answer) {
         return new FeedEvent(
-                position, "late_winner", roomId, question, digest, null, null, null, null, null, null, null, answer);
+                position,
+                "late_winner",
+                roomId,
+                question,
+                digest,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                answer,
+                false);
     }
 }

@@ -28,33 +28,4 @@ public record Outcome(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<LateAnswer> lateWinners,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing) {
-    public Outcome(
-            String roomId,
-            int question,
-            String digest,
-            String closeReason,
-            int rankedCount,
-            boolean voided,
-            @Nullable String winner,
-            List<String> winnerFlags,
-            boolean winnerVerified,
-            @Nullable RankingEntry winnerEntry,
-            List<Judgement> judgements,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<LateAnswer> lateWinners) {
-        this(
-                roomId,
-                question,
-                digest,
-                closeReason,
-                rankedCount,
-                voided,
-                winner,
-                winnerFlags,
-                winnerVerified,
-                winnerEntry,
-                judgements,
-                lateWinners,
-                false);
-    }
-}
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing) {}

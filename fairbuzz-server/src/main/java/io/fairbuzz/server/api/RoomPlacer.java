@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Chooses the ID, and so the shard, of each new room: by the control leader's ledger, or else in rotation. Thread-safe. */
+/** Chooses the ID, and so the shard, of each new room: by the control leader's load prediction, or else in rotation. Thread-safe. */
 final class RoomPlacer {
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger nextShardIndex = new AtomicInteger(random.nextInt());

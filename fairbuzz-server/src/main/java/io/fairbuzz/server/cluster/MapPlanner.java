@@ -23,7 +23,7 @@ final class MapPlanner {
     static final int LOAD_BALANCING_PROTOCOL_VERSION = 3;
 
     final HeartbeatTable heartbeats = new HeartbeatTable();
-    final RoomLedger rooms = new RoomLedger(heartbeats);
+    final ShardLoadPredictor rooms = new ShardLoadPredictor(heartbeats);
     final PlayerBalancer players = new PlayerBalancer(heartbeats);
     private final SlowNodeDetector slowNodes = new SlowNodeDetector(heartbeats);
     private final ClusterConfig config;

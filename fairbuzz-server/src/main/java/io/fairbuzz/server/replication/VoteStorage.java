@@ -67,8 +67,8 @@ final class VoteStorage implements RaftMetaStorage {
     @Override
     public boolean setTermAndVotedFor(long newTerm, PeerId candidate) {
         if (newTerm == term && !votedFor.isEmpty() && candidate.isEmpty()) {
-            return true; // The library announces a term after RaftNode has stored it with a vote, which is never
-            // retracted.
+            // The library announces a term after RaftNode has stored it with a vote, which is never retracted.
+            return true;
         }
         long startNanos = System.nanoTime();
         try {

@@ -80,7 +80,7 @@ class LoadBalancingTest {
         if (releases) {
             cluster.planner.rooms.recordUpdates(List.of(RoomUpdate.ofRelease(roomId)));
         } else {
-            cluster.runSeconds((int) (RoomLedger.RESERVATION_MILLIS / 1000) + 1);
+            cluster.runSeconds((int) (ShardLoadPredictor.RESERVATION_MILLIS / 1000) + 1);
         }
 
         assertThat(placeSmallRooms()).containsExactlyInAnyOrderElementsOf(cluster.map.shardIds);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Predicts each shard's player count from its seats and from the tokens and expected sizes of recent rooms, and gives a
  * new room the shard with the fewest. It affects only balance, so a new control leader starts from the seats alone.
  */
-final class RoomLedger {
+final class ShardLoadPredictor {
     static final long RESERVATION_MILLIS = 3_600_000;
 
     private static final int MAX_RESERVATION_COUNT = 50_000;
@@ -50,7 +50,7 @@ final class RoomLedger {
     private int sampledRoomCount;
     private int nextShardIndex;
 
-    RoomLedger(HeartbeatTable heartbeats) {
+    ShardLoadPredictor(HeartbeatTable heartbeats) {
         this.heartbeats = heartbeats;
     }
 
