@@ -22,12 +22,6 @@ public final class TimerQueue {
             this.action = action;
         }
 
-        /** Runs the action in place of the scheduled run. */
-        public void runNow() {
-            dueAt = Timeouts.NEVER;
-            action.run();
-        }
-
         public void scheduleNoLaterThan(long time) {
             long bucketTime = time < dueAt ? Math.ceilDiv(time, BUCKET_MICROS) * BUCKET_MICROS : dueAt;
             if (bucketTime < dueAt) {
