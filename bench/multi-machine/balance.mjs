@@ -15,7 +15,7 @@ function describePlacement(nodes) {
   const maxLoad = Math.max(...nodes.map((node) => node.player_count / getShare(node)));
   return [
     `busiest node ${((maxLoad * sumNodes(getShare)) / playerCount).toFixed(2)} times its share`,
-    `${((100 * sumNodes((node) => node.remote_player_count ?? NaN)) / playerCount).toFixed(1)}% remote`,
+    `${((100 * sumNodes((node) => node.remote_player_count ?? (node.player_count && NaN))) / playerCount).toFixed(1)}% remote`,
     ...nodes.filter((node) => getShare(node) < 100).map((node) => `${node.node_id} at ${getShare(node)}%`),
   ].join(', ');
 }
