@@ -55,7 +55,7 @@ export class ConnectionPool {
   /** From the loss of the last healthy connection to the next welcome or proof. */
   #isRecovering = false;
   /** Until this time, the first attempt of a first join or a move is the only one, unless a connection fails. */
-  #preferredUntilMs = performance.now() + PREFERRED_ATTEMPT_MS;
+  #preferredUntilMs;
   /** A single endpoint may be a load balancer, behind which only a new attempt reaches another node. */
   #singleEndpointTimeoutMs = ATTEMPT_TIMEOUT_MS;
   #lastHandshakeMs = 0;
@@ -73,8 +73,10 @@ export class ConnectionPool {
    * @param {EndpointList} endpoints
    * @param {StandbyMode} standbyMode
    * @param {PoolListener} listener
+   * @param {boolean} isRejoin Whether the player had an earlier session, so that a question may be awaiting them.
    */
-  constructor(endpoints, standbyMode, listener) {
+  constructor(endpoints, standbyMode, listener, isRejoin) {
+    this.#preferredUntilMs = isRejoin ? -Infinity : performance.now() + PREFERRED_ATTEMPT_MS;
     this.#endpoints = endpoints;
     this.#standbyMode = standbyMode;
     this.#listener = listener;

@@ -20,7 +20,7 @@ export class SeatStore {
    * @param {string} sessionId
    */
   constructor(welcome, sessionId) {
-    this.#key = `${KEY_PREFIX}${welcome.room_id}:${welcome.player_id}`;
+    this.#key = formatKey(welcome.room_id, welcome.player_id);
     this.#sessionId = sessionId;
     this.#writeRecord(sessionId, this.loadRound());
     deleteExpiredRecords();
@@ -60,6 +60,28 @@ export class SeatStore {
     const record = { savedAtEpochMs: Date.now(), sessionId, round };
     accessStorage((storage) => storage.setItem(this.#key, JSON.stringify(record)));
   }
+}
+
+/**
+ * Returns whether this browser has been welcomed as the player of `token`.
+ * @param {string} token
+ */
+export function hasStoredSeat(token) {
+  try {
+    const payload = atob(token.split('.')[1].replace(/-/g, '+').replace(/_/g, '/'));
+    const claims = JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (byte) => byte.charCodeAt(0))));
+    return Boolean(readRecord(formatKey(claims.room_id, claims.sub)));
+  } catch {
+    return false; // The server reports a malformed token.
+  }
+}
+
+/**
+ * @param {string} roomId
+ * @param {string} playerId
+ */
+function formatKey(roomId, playerId) {
+  return `${KEY_PREFIX}${roomId}:${playerId}`;
 }
 
 /**

@@ -2,7 +2,7 @@ import { ConnectionPool } from './connection-pool.js';
 import { Outbox } from './outbox.js';
 import { Round } from './round.js';
 import { updateSummary } from './round-summary.js';
-import { SeatStore } from './seat-store.js';
+import { hasStoredSeat, SeatStore } from './seat-store.js';
 /** @import { ConnectionState, FinalState, StandbyMode } from './connection-pool.js' */
 /** @import { EndpointList } from './endpoint-list.js' */
 /** @import { PassEvent } from './round.js' */
@@ -58,13 +58,18 @@ export class Session {
   /** @param {SessionOptions} options */
   constructor({ endpoints, standby, getToken, emitEvent }) {
     this.#emitEvent = emitEvent;
-    this.#pool = new ConnectionPool(endpoints, standby, {
-      createJoin: () => ({ type: 'join', token: getToken(), session_id: this.#sessionId }),
-      isReplaced: () => this.#store?.isReplaced() ?? false,
-      isSettled: () => this.#outbox.isEmpty() && (this.round?.question ?? 0) <= this.#lastRuledQuestion,
-      onMessage: (message) => this.#handleMessage(message),
-      onStateChange: (state) => this.#handleStateChange(state),
-    });
+    this.#pool = new ConnectionPool(
+      endpoints,
+      standby,
+      {
+        createJoin: () => ({ type: 'join', token: getToken(), session_id: this.#sessionId }),
+        isReplaced: () => this.#store?.isReplaced() ?? false,
+        isSettled: () => this.#outbox.isEmpty() && (this.round?.question ?? 0) <= this.#lastRuledQuestion,
+        onMessage: (message) => this.#handleMessage(message),
+        onStateChange: (state) => this.#handleStateChange(state),
+      },
+      hasStoredSeat(getToken()),
+    );
   }
 
   /** @returns {ConnectionState} */

@@ -4,11 +4,15 @@ import { readdirSync, readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { setImmediate as flushMicrotasks } from 'node:timers/promises';
 import { joinRoom } from '../../sdk/index.js';
+import { SeatStore } from '../../sdk/seat-store.js';
 import { FakeBrowser } from './fake-browser.js';
 /** @import { TestContext } from 'node:test' */
+/** @import { Welcome } from '../../sdk/messages.js' */
 /** @import { StandbyMode } from '../../sdk/index.js' */
 
 const SCENARIO_DIRECTORY = new URL('../../../scenarios/reconnect/', import.meta.url);
+const CLAIMS = { room_id: 'r0-reloaded', sub: 'Zoë???>>>' };
+const TOKEN = `header.${Buffer.from(JSON.stringify(CLAIMS)).toString('base64url')}.signature`;
 const STEP_MS = 100;
 /** @type {Record<number, string>} */
 const CLOSE_KINDS = { 1000: 'leave', 4000: 'keep', 4005: 'end' };
@@ -28,12 +32,16 @@ class ScenarioRunner {
    * @param {TestContext} context
    * @param {string[]} endpoints
    * @param {StandbyMode} standby
+   * @param {boolean} isReload
    */
-  constructor(context, endpoints, standby) {
+  constructor(context, endpoints, standby, isReload) {
     context.mock.method(Math, 'random', () => 1);
     this.endpoints = endpoints;
     this.browser = new FakeBrowser(context);
-    this.player = joinRoom({ token: 'token', endpoints, standby });
+    // The seat of another player must not make a first join a reload.
+    const welcome = { room_id: CLAIMS.room_id, player_id: isReload ? CLAIMS.sub : 'other' };
+    new SeatStore(/** @type {Welcome} */ (welcome), 'earlier-session').releaseSession();
+    this.player = joinRoom({ token: TOKEN, endpoints, standby });
   }
 
   /** @param {number} timeMs */
@@ -112,7 +120,12 @@ for (const fileName of readdirSync(SCENARIO_DIRECTORY).filter((name) => name.end
       .map((line) => line.replace(/#.*/, '').trim().split(/\s+/));
     const getHeader = (/** @type {string} */ name) => lines.find((words) => words[0] === name)?.slice(1) ?? [];
     const standby = /** @type {StandbyMode} */ (getHeader('standby')[0] ?? 'off');
-    const runner = new ScenarioRunner(context, getHeader('endpoints').map(formatEndpoint), standby);
+    const runner = new ScenarioRunner(
+      context,
+      getHeader('endpoints').map(formatEndpoint),
+      standby,
+      getHeader('session')[0] === 'reload',
+    );
 
     for (const [time, kind, ...words] of lines.filter((words) => /^\d+$/.test(words[0]))) {
       await runner.advanceTo(Number(time));

@@ -22,11 +22,26 @@ public abstract class AbstractPlayerClient implements Scheduler, Executor, AutoC
     /** Starts a new session on {@code sessionConnector}, which decorates {@link #getConnector()}. */
     public final PlayerSession joinRoom(
             String token, List<String> endpoints, PlayerListener listener, Connector sessionConnector) {
-        ClientMessage.Join join =
-                new ClientMessage.Join(token, UUID.randomUUID().toString());
-        PlayerSession session = new PlayerSession(join, endpoints, sessionConnector, this, listener);
+        PlayerSession session = createSession(token, endpoints, listener, sessionConnector);
         execute(session::start);
         return session;
+    }
+
+    /**
+     * Starts a new session of a player who may still have a seat, as after a restart of the app. Unlike {@code joinRoom},
+     * it does not wait 4 s for a silent first endpoint.
+     */
+    public final PlayerSession rejoinRoom(String token, List<String> endpoints, PlayerListener listener) {
+        PlayerSession session = createSession(token, endpoints, listener, getConnector());
+        execute(session::startRejoin);
+        return session;
+    }
+
+    private PlayerSession createSession(
+            String token, List<String> endpoints, PlayerListener listener, Connector sessionConnector) {
+        ClientMessage.Join join =
+                new ClientMessage.Join(token, UUID.randomUUID().toString());
+        return new PlayerSession(join, endpoints, sessionConnector, this, listener);
     }
 
     @Override

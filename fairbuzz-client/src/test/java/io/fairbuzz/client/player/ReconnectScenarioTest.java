@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +28,7 @@ class ReconnectScenarioTest {
     private final FakeEnvironment environment = new FakeEnvironment();
     private List<String> endpoints;
     private PlayerSession session;
+    private Consumer<PlayerSession> startSession = PlayerSession::start;
 
     static List<Path> listScenarioFiles() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("../scenarios/reconnect"))) {
@@ -48,8 +50,9 @@ class ReconnectScenarioTest {
                     endpoints = words.subList(1, words.size());
                     session = new PlayerSession(
                             JOIN, endpoints, environment, environment, new PlayerListener() {}, () -> 1);
-                    environment.scheduleAt(0, session::start);
+                    environment.scheduleAt(0, () -> startSession.accept(session));
                 }
+                case "session" -> startSession = PlayerSession::startRejoin;
                 case "standby" ->
                     session.setStandbyMode(StandbyMode.valueOf(words.get(1).toUpperCase(Locale.ROOT)));
                 default -> {
