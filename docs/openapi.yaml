@@ -492,7 +492,7 @@ paths:
       security: []
       responses:
         "200":
-          description: The node is ready.
+          description: The node accepts joins.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Problem"}
 

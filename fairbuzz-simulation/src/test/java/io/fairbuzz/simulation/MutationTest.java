@@ -64,7 +64,10 @@ class MutationTest {
                 "return true || roster.monitor.evidenceClock",
                 "P3_DISTURBANCE_HAS_A_CAUSE"),
         FORGET_LOGGED_READINGS(
-                "primary/QuestionAges.java", "loggedReading = mark.reading();", "", "P3_ROUND_TRIP_IS_BOUNDED"),
+                "primary/QuestionAges.java",
+                "createInherited(loggedReading,",
+                "createInherited(null,",
+                "P3_ROUND_TRIP_IS_BOUNDED"),
         SKIP_RECAP_FOR_EXCLUDED_PLAYERS("primary/RulingReplay.java", "|| excluded", "", "no prompt"),
         COUNT_PAUSES_AS_LINK_DELAY(
                 "timing/DelayEstimator.java",

@@ -12,29 +12,29 @@ import java.util.Set;
 
 /**
  * Gets the ages of open questions from the other replicas when this one cannot bound them, as after a restart. A delayed
- * packet only widens the bounds. A reply includes a clock reading, which a new primary needs for its first openings.
+ * packet only widens the bounds. Each query and its reply also relate two clocks, which bounds the ages of later openings.
  */
 final class AgeExchange {
     private static final long QUERY_INTERVAL_MICROS = 500_000;
-    private static final long TAKEOVER_QUERY_INTERVAL_MICROS = 50_000;
+    private static final long URGENT_QUERY_INTERVAL_MICROS = 50_000;
 
     /** By then a follower that has just received an opening has heard of its commit. */
     private static final long CATCH_UP_MICROS = 600_000;
 
     /** A replica that has not replied by then is unreachable. */
-    private static final long MAX_TAKEOVER_DELAY_MICROS = 3_000_000;
+    private static final long REPLY_TIMEOUT_MICROS = 3_000_000;
 
     private final ReplicaEnvironment environment;
     private final ShardState state;
     private final QuestionAges ages;
     private long nextQueryAt = Long.MIN_VALUE;
-    /** The queries that a takeover still waits for. A count, unlike a deadline, is not used up by a pause. */
-    private long takeoverQueryCount;
+    /** The queries whose replies are still awaited. A count, unlike a deadline, is not used up by a pause. */
+    private long urgentQueryCount;
 
-    /** The replicas that have not replied since the takeover began. */
+    /** The replicas that have not replied since {@link #startQueries}. */
     private final Set<String> silentReplicas = new HashSet<>();
 
-    private boolean needsReadings = true;
+    private boolean started;
 
     AgeExchange(ReplicaEnvironment environment, ShardState state, QuestionAges ages) {
         this.environment = environment;
@@ -42,54 +42,65 @@ final class AgeExchange {
         this.ages = ages;
     }
 
-    /** Call on election. The gateways replay their answers to a new primary at once, so it needs the ages first. */
-    void startTakeover() {
-        silentReplicas.clear();
-        silentReplicas.addAll(environment.listOtherReplicas());
-        needsReadings = true;
-        takeoverQueryCount = lacksAges() && canQuery() ? MAX_TAKEOVER_DELAY_MICROS / TAKEOVER_QUERY_INTERVAL_MICROS : 0;
-        nextQueryAt = Long.MIN_VALUE;
+    /** Queries every replica until it replies or times out. Call on election; a new replica does so by itself. */
+    void startQueries() {
+        started = canQuery();
+        if (started) {
+            silentReplicas.clear();
+            silentReplicas.addAll(environment.listOtherReplicas());
+            urgentQueryCount = REPLY_TIMEOUT_MICROS / URGENT_QUERY_INTERVAL_MICROS;
+            nextQueryAt = Long.MIN_VALUE;
+        }
     }
 
-    boolean isDelayingTakeover() {
-        return takeoverQueryCount > 0;
+    /** Returns whether a missing age may still arrive soon. */
+    boolean isAwaitingReports() {
+        return urgentQueryCount > 0;
     }
 
-    /** Returns the microseconds until a takeover needs the next call. Other queries cause no wake-up. */
+    /** Returns the microseconds until the next urgent query. Other queries cause no wake-up. */
     long sendDueQueries() {
         long now = environment.readClock();
         if (now >= nextQueryAt) {
-            takeoverQueryCount = Math.max(0, takeoverQueryCount - 1);
-            nextQueryAt = now + (isDelayingTakeover() ? TAKEOVER_QUERY_INTERVAL_MICROS : QUERY_INTERVAL_MICROS);
-            if ((needsReadings || lacksAges()) && canQuery()) {
-                needsReadings = false;
+            if (!started) {
+                startQueries();
+            }
+            urgentQueryCount = Math.max(0, urgentQueryCount - 1);
+            nextQueryAt = now + (isAwaitingReports() ? URGENT_QUERY_INTERVAL_MICROS : QUERY_INTERVAL_MICROS);
+            boolean needsAges = lacksAges();
+            if (started && (needsAges || isAwaitingReports())) {
                 GatewayPacket query = new GatewayPacket.AgeQuery(environment.getClockId(), now);
-                environment.listOtherReplicas().forEach(nodeId -> environment.sendToReplica(nodeId, query));
+                environment.listOtherReplicas().stream()
+                        .filter(nodeId -> needsAges || silentReplicas.contains(nodeId))
+                        .forEach(nodeId -> environment.sendToReplica(nodeId, query));
             }
         }
-        return isDelayingTakeover() ? nextQueryAt - now : Timeouts.NEVER;
+        return isAwaitingReports() ? nextQueryAt - now : Timeouts.NEVER;
     }
 
     void answerQuery(String nodeId, GatewayPacket.AgeQuery query) {
-        environment.sendToReplica(nodeId, new GatewayPacket.AgeReport(query.clockId(), query.reading(), listBounds()));
+        ages.receiveReading(new GatewayPacket.ClockReading(query.clockId(), query.reading()));
+        GatewayPacket.ClockReading answeredAt =
+                new GatewayPacket.ClockReading(environment.getClockId(), environment.readClock());
         environment.sendToReplica(
-                nodeId, new GatewayPacket.ClockReading(environment.getClockId(), environment.readClock()));
+                nodeId, new GatewayPacket.AgeReport(query.clockId(), query.reading(), answeredAt, listBounds()));
     }
 
     void receiveReport(String nodeId, GatewayPacket.AgeReport report) {
         if (report.clockId() != environment.getClockId()) {
             return;
         }
+        ages.relateClock(report.answeredAt(), report.reading());
         long now = environment.readClock();
         for (GatewayPacket.AgeBounds bounds : report.ages()) {
             if (state.findOpenQuestion(bounds.roomId(), bounds.question()) != null) {
                 ages.addBounds(bounds, report.reading(), now);
             }
         }
-        if (!lacksAges()) {
-            takeoverQueryCount = 0;
-        } else if (silentReplicas.remove(nodeId) && silentReplicas.isEmpty()) {
-            takeoverQueryCount = Math.min(takeoverQueryCount, CATCH_UP_MICROS / TAKEOVER_QUERY_INTERVAL_MICROS);
+        silentReplicas.remove(nodeId);
+        if (silentReplicas.isEmpty()) {
+            urgentQueryCount =
+                    Math.min(urgentQueryCount, lacksAges() ? CATCH_UP_MICROS / URGENT_QUERY_INTERVAL_MICROS : 0);
         }
     }
 

@@ -51,7 +51,12 @@ final class FirstPrompts {
         if (unpromptedPlayers.remove(player.id)) {
             sessionHashesByPlayer.put(player.id, player.sessionHash);
         }
-        return sessionHashesByPlayer.getOrDefault(player.id, participant.sessionHash()) != player.sessionHash;
+        return followsPromptedSession(player, participant);
+    }
+
+    boolean followsPromptedSession(Player player, Participant participant) {
+        return !unpromptedPlayers.contains(player.id)
+                && sessionHashesByPlayer.getOrDefault(player.id, participant.sessionHash()) != player.sessionHash;
     }
 
     private boolean proposePromptWithheld(String playerId, boolean withheld) {

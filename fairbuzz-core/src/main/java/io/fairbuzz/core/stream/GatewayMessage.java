@@ -6,6 +6,7 @@ import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.timing.AnswerTiming;
+import io.fairbuzz.core.timing.RemoteReading;
 
 /** What a gateway tells a primary about one connection. */
 public sealed interface GatewayMessage extends Encodable {
@@ -18,6 +19,7 @@ public sealed interface GatewayMessage extends Encodable {
      * @param welcomed whether this repeats a completed join, which must not displace another session
      * @param lastRuling the last question whose ruling the connection has received, or 0
      * @param connectionAgeMicros the time since the WebSocket handshake, or {@link Durations#UNKNOWN}
+     * @param openedEarliest a lower bound on the primary's clock at that handshake, or {@link RemoteReading#NONE}
      */
     record Join(
             int handle,
@@ -26,12 +28,13 @@ public sealed interface GatewayMessage extends Encodable {
             boolean away,
             int lastRuling,
             long tokenLifetimeMicros,
-            long connectionAgeMicros)
+            long connectionAgeMicros,
+            long openedEarliest)
             implements GatewayMessage {
-        /** The first version that has {@code connectionAgeMicros}. */
+        /** The first version that has {@code connectionAgeMicros} and {@code openedEarliest}. */
         public static final int AGE_PROTOCOL_VERSION = 3;
 
-        static Join read(BinaryReader reader, long connectionAgeMicros) {
+        static Join read(BinaryReader reader, long connectionAgeMicros, long openedEarliest) {
             return new Join(
                     reader.readInt(),
                     SessionIdentity.read(reader),
@@ -39,7 +42,8 @@ public sealed interface GatewayMessage extends Encodable {
                     reader.readBoolean(),
                     reader.readInt(),
                     reader.readLong(),
-                    connectionAgeMicros);
+                    connectionAgeMicros,
+                    openedEarliest);
         }
 
         @Override
@@ -47,7 +51,7 @@ public sealed interface GatewayMessage extends Encodable {
             if (connectionAgeMicros == Durations.UNKNOWN) {
                 writer.writeByte(1);
             } else {
-                writer.writeByte(25).writeNumber(connectionAgeMicros);
+                writer.writeByte(25).writeNumber(connectionAgeMicros).writeNumber(openedEarliest);
             }
             writer.writeNumber(handle)
                     .writeValue(identity)
@@ -147,7 +151,7 @@ public sealed interface GatewayMessage extends Encodable {
 
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
-            case 1 -> Join.read(reader, Durations.UNKNOWN);
+            case 1 -> Join.read(reader, Durations.UNKNOWN, RemoteReading.NONE);
             case 2 -> SubmitAnswer.read(reader, false);
             case 3 -> new SubmitPass(reader.readInt(), reader.readInt(), reader.readInt());
             case 4 ->
@@ -157,7 +161,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 6 -> new Detach(reader.readInt(), reader.readBoolean());
             case 20 -> new ReportTokenExpiry(reader.readInt());
             case 21 -> new ReportPlannedClose(reader.readInt(), reader.readLong());
-            case 25 -> Join.read(reader, reader.readLong());
+            case 25 -> Join.read(reader, reader.readLong(), reader.readLong());
             case 30 -> SubmitAnswer.read(reader, true);
             default -> throw reader.createTagError(GatewayMessage.class);
         };

@@ -73,7 +73,7 @@ public sealed interface GatewayPacket extends Encodable {
         }
     }
 
-    /** Bounds on a question's age at the time at which an {@link AgeQuery} was answered. */
+    /** Bounds on a question's age at the time at which an {@link AgeQuery} was answered. {@code minMicros} may be {@code Durations.UNKNOWN}. */
     record AgeBounds(String roomId, int question, long minMicros, long maxMicros) implements Encodable {
         static AgeBounds read(BinaryReader reader) {
             return new AgeBounds(reader.readString(), reader.readInt(), reader.readLong(), reader.readLong());
@@ -88,11 +88,17 @@ public sealed interface GatewayPacket extends Encodable {
         }
     }
 
-    /** The reply to the {@link AgeQuery} with {@code clockId} and {@code reading}. */
-    record AgeReport(long clockId, long reading, List<AgeBounds> ages) implements GatewayPacket {
+    /** The reply to the {@link AgeQuery} with {@code clockId} and {@code reading}. {@code answeredAt} is of the replier's clock. */
+    record AgeReport(long clockId, long reading, ClockReading answeredAt, List<AgeBounds> ages)
+            implements GatewayPacket {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(5).writeNumber(clockId).writeNumber(reading).writeList(ages);
+            writer.writeByte(5)
+                    .writeNumber(clockId)
+                    .writeNumber(reading)
+                    .writeNumber(answeredAt.clockId())
+                    .writeNumber(answeredAt.reading())
+                    .writeList(ages);
         }
     }
 
@@ -102,7 +108,12 @@ public sealed interface GatewayPacket extends Encodable {
             case 2 -> Batch.read(reader, false);
             case 3 -> new ClockReading(reader.readLong(), reader.readLong());
             case 4 -> new AgeQuery(reader.readLong(), reader.readLong());
-            case 5 -> new AgeReport(reader.readLong(), reader.readLong(), reader.readList(AgeBounds::read));
+            case 5 ->
+                new AgeReport(
+                        reader.readLong(),
+                        reader.readLong(),
+                        new ClockReading(reader.readLong(), reader.readLong()),
+                        reader.readList(AgeBounds::read));
             case 30 -> Batch.read(reader, true);
             default -> throw reader.createTagError(GatewayPacket.class);
         };

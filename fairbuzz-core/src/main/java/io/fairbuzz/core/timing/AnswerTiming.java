@@ -93,6 +93,11 @@ public record AnswerTiming(
         return Math.ceilDiv(Math.max(0, delayMicros + maxRoundTripMicros - wallMicros), 1000);
     }
 
+    /** Returns whether the round trip is known and at least {@code reactionMicros}. */
+    public boolean coversReaction(long reactionMicros) {
+        return maxRoundTripMicros != Durations.UNKNOWN && reactionMicros <= maxRoundTripMicros;
+    }
+
     public boolean hasPromptDelays() {
         return fanOutDelayMicros != Durations.UNKNOWN;
     }

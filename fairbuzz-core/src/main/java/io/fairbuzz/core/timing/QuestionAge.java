@@ -18,8 +18,8 @@ public record QuestionAge(
         return new QuestionAge(proposedAt, appliedAt, true, false, 0);
     }
 
-    public static QuestionAge createInherited(@Nullable Long openedEarliest, long appliedAt) {
-        return new QuestionAge(openedEarliest, appliedAt, true, true, 0);
+    public static QuestionAge createInherited(@Nullable Long openedEarliest, long appliedAt, boolean measured) {
+        return new QuestionAge(openedEarliest, appliedAt, measured, true, 0);
     }
 
     public static QuestionAge createUnknown(long now) {
@@ -30,9 +30,19 @@ public record QuestionAge(
         return new QuestionAge(openedEarliest, openedLatest, measured, inherited, micros);
     }
 
-    /** Returns this age with the bounds that another replica has reported. */
-    public QuestionAge withBounds(long earliest, long latest) {
-        return new QuestionAge(earliest, Math.min(openedLatest, latest), true, inherited, servedMicros);
+    /** Returns this age with the tighter of {@code earliest} and {@link #openedEarliest}. */
+    public QuestionAge withOpenedEarliest(long earliest) {
+        long bound = openedEarliest == null ? earliest : Math.max(openedEarliest, earliest);
+        return new QuestionAge(bound, openedLatest, measured, inherited, servedMicros);
+    }
+
+    /** Returns this age with the tighter of the measured {@code latest} and {@link #openedLatest}. */
+    public QuestionAge withOpenedLatest(long latest) {
+        return new QuestionAge(openedEarliest, Math.min(openedLatest, latest), true, inherited, servedMicros);
+    }
+
+    public boolean hasBothBounds() {
+        return openedEarliest != null && measured;
     }
 
     /** Returns an overestimate of the age at {@code time}, or {@link Durations#UNKNOWN}. */

@@ -20,11 +20,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class AgeExchangeTest {
     private static final String ROOM = "r0-0123456789abcdef";
+    private static final QuestionSettings SETTINGS = new QuestionSettings("1", 600_000, 0, null, null, List.of(), "00");
 
     private long trueTime;
     private int protocolVersion = GatewayPacket.AgeQuery.PROTOCOL_VERSION;
     private final Replica survivor = new Replica(1);
-    private final Replica restarted = new Replica(2);
+    private Replica restarted = new Replica(2);
 
     /** Has applied an opening at true time 0, which only a reading of clock 1 precedes. */
     private final class Replica implements ReplicaEnvironment {
@@ -39,10 +40,9 @@ class AgeExchangeTest {
             for (LogRecord record : List.of(
                     new LogRecord.CreateRoom(ROOM, new RoomSettings(1_000_000, 3_000_000)),
                     new LogRecord.MarkClock(1, 1_000_000_000),
-                    new LogRecord.OpenQuestion(
-                            ROOM, 1, new QuestionSettings("1", 600_000, 0, null, null, List.of(), "00")))) {
+                    new LogRecord.OpenQuestion(ROOM, 1, SETTINGS))) {
                 state.applyRecord(record);
-                ages.observeRecord(record, true, readClock());
+                ages.observeRecord(record, clockId != 1, readClock());
             }
         }
 
@@ -91,18 +91,42 @@ class AgeExchangeTest {
     @Test
     void packetDelaysWidenTheBoundsAroundTheTrueAge() {
         trueTime = 5_000_000;
-        restarted.exchange.startTakeover();
+        restarted = new Replica(2);
+        restarted.exchange.startQueries();
         restarted.exchange.sendDueQueries();
         trueTime += 100_000;
         survivor.exchange.answerQuery("other", (GatewayPacket.AgeQuery) restarted.sentPackets.remove());
         trueTime += 200_000;
-        assertThat(restarted.exchange.isDelayingTakeover()).isTrue();
+        assertThat(restarted.exchange.isAwaitingReports()).isTrue();
         restarted.exchange.receiveReport("other", (GatewayPacket.AgeReport) survivor.sentPackets.remove());
 
         long now = restarted.readClock();
-        assertThat(restarted.exchange.isDelayingTakeover()).isFalse();
+        assertThat(restarted.exchange.isAwaitingReports()).isFalse();
         assertThat(restarted.ages.getAge(ROOM, now).getMaxMicros(now)).isBetween(5_405_000L, 5_415_000L);
         assertThat(restarted.ages.getAge(ROOM, now).getMinMicros(now)).isBetween(5_085_000L, 5_095_000L);
+    }
+
+    @Test
+    void replicaWithoutALoggedReadingConvertsThatOfAnotherClock() {
+        trueTime = 1_000_000;
+        restarted.exchange.sendDueQueries();
+        trueTime += 100_000;
+        survivor.exchange.answerQuery("other", (GatewayPacket.AgeQuery) restarted.sentPackets.remove());
+        restarted.exchange.receiveReport("other", (GatewayPacket.AgeReport) survivor.sentPackets.remove());
+
+        trueTime = 5_000_000;
+        long now = restarted.readClock();
+        restarted.ages.observeRecord(new LogRecord.MarkClock(1, 1_002_000_000), true, now);
+        restarted.ages.observeRecord(new LogRecord.OpenQuestion(ROOM, 2, SETTINGS), true, now);
+        assertThat(restarted.ages.getAge(ROOM, now).getMaxMicros(now)).isBetween(3_100_000L, 3_105_000L);
+    }
+
+    @Test
+    void newReplicaRepeatsALostQuery() {
+        for (; trueTime <= 100_000; trueTime += 50_000) {
+            survivor.exchange.sendDueQueries();
+        }
+        assertThat(survivor.sentPackets).hasSize(3);
     }
 
     @Test
@@ -115,11 +139,12 @@ class AgeExchangeTest {
     @ParameterizedTest
     @CsvSource({"true, 600000", "false, 3000000"})
     void takeoverWaitsLongerForAReplicaThatHasNotReplied(boolean replies, long expectedMicros) {
-        restarted.exchange.startTakeover();
+        restarted.exchange.startQueries();
         if (replies) {
-            restarted.exchange.receiveReport("other", new GatewayPacket.AgeReport(2, 0, List.of()));
+            restarted.exchange.receiveReport(
+                    "other", new GatewayPacket.AgeReport(2, 0, new GatewayPacket.ClockReading(1, 0), List.of()));
         }
-        for (; restarted.exchange.isDelayingTakeover(); trueTime += 50_000) {
+        for (; restarted.exchange.isAwaitingReports(); trueTime += 50_000) {
             restarted.exchange.sendDueQueries();
         }
         assertThat(trueTime).isEqualTo(expectedMicros);
@@ -128,9 +153,9 @@ class AgeExchangeTest {
     @Test
     void nodesOfTheEarlierProtocolAreNotQueried() {
         protocolVersion--;
-        restarted.exchange.startTakeover();
+        restarted.exchange.startQueries();
         restarted.exchange.sendDueQueries();
         assertThat(restarted.sentPackets).isEmpty();
-        assertThat(restarted.exchange.isDelayingTakeover()).isFalse();
+        assertThat(restarted.exchange.isAwaitingReports()).isFalse();
     }
 }

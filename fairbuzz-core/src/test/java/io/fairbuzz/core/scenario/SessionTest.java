@@ -35,6 +35,44 @@ class SessionTest {
     }
 
     @Test
+    void joinThatIsDelayedBetweenNodesDoesNotEvictALaterSession() {
+        shard.gatewayA.outboundDelayMillis = 500;
+        var delayed = shard.joinPlayer(shard.gatewayA, "player", "delayed");
+        shard.advanceMillis(100);
+        var reloaded = shard.joinPlayer(shard.gatewayB, "player", "reloaded");
+        shard.advanceMillis(450);
+        assertThat(delayed.frames).containsExactly("close STALE_JOIN");
+        assertThat(reloaded.frames).containsExactly("welcome");
+    }
+
+    @Test
+    void joinThatReachesANewPrimaryFirstDoesNotEvictALaterSession() {
+        shard.gatewayA.partitioned = true;
+        var delayed = shard.joinPlayer(shard.gatewayA, "player", "delayed");
+        var reloaded = shard.joinPlayer(shard.gatewayB, "player", "reloaded");
+        shard.gatewayA.partitioned = false;
+        shard.gatewayB.paused = true;
+        shard.failOver();
+        shard.advanceMillis(200);
+        shard.gatewayB.paused = false;
+        shard.advanceMillis(200);
+        assertThat(delayed.frames).containsExactly("close STALE_JOIN");
+        assertThat(reloaded.frames).containsExactly("welcome");
+    }
+
+    @Test
+    void reloadDuringAFailoverNeedsNoSecondConnection() {
+        shard.advanceMillis(100);
+        shard.gatewayB.partitioned = true;
+        var reloaded = shard.joinPlayer(shard.gatewayB, "player", "reloaded");
+        shard.advanceMillis(500);
+        shard.gatewayB.partitioned = false;
+        shard.failOver();
+        shard.advanceMillis(200);
+        assertThat(reloaded.frames).containsExactly("welcome");
+    }
+
+    @Test
     void thirteenthConnectionClosesTheOldest() {
         for (int index = 0; index < 12; index++) {
             assertThat(original.frames).containsExactly("welcome");

@@ -38,6 +38,7 @@ final class ShardFixture implements ReplicaEnvironment {
 
     long now = 1_000_000_000;
     boolean commitsHeld;
+    List<String> silentReplicas = List.of();
     int maxSeatCount = Integer.MAX_VALUE;
     int lateWinnerCount;
     int protocolVersion = Integer.MAX_VALUE;
@@ -68,6 +69,7 @@ final class ShardFixture implements ReplicaEnvironment {
         boolean packetsQueued;
         boolean partitioned;
         boolean inboundBlocked;
+        long outboundDelayMillis;
 
         TestGateway(long id) {
             this.id = id;
@@ -82,8 +84,11 @@ final class ShardFixture implements ReplicaEnvironment {
         @Override
         public void sendPacket(String nodeId, int shard, GatewayPacket packet) {
             var decoded = GatewayPacket.read(new BinaryReader(packet.encode()));
-            if (!partitioned) {
-                packets.add(() -> selectSender(nodeId).receivePacket("gateway", id, decoded));
+            Runnable delivery = () -> selectSender(nodeId).receivePacket("gateway", id, decoded);
+            if (outboundDelayMillis > 0) {
+                runAfter(outboundDelayMillis, delivery);
+            } else if (!partitioned) {
+                packets.add(delivery);
             }
         }
 
@@ -195,6 +200,15 @@ final class ShardFixture implements ReplicaEnvironment {
         failOver();
     }
 
+    /** Has the first of {@link #silentReplicas} report the exact age of question 1. */
+    void reportAge(long ageMillis) {
+        var bounds = new GatewayPacket.AgeBounds(ROOM, 1, ageMillis * 1000, ageMillis * 1000);
+        replica.receivePacket(
+                silentReplicas.getFirst(),
+                0,
+                new GatewayPacket.AgeReport(clockId, now, new GatewayPacket.ClockReading(-1, 0), List.of(bounds)));
+    }
+
     void runAfter(long delayMillis, Runnable task) {
         timers.add(Map.entry(now + delayMillis * 1000, task));
     }
@@ -260,7 +274,15 @@ final class ShardFixture implements ReplicaEnvironment {
     }
 
     @Override
+    public List<String> listOtherReplicas() {
+        return silentReplicas;
+    }
+
+    @Override
     public void sendToReplica(String nodeId, GatewayPacket packet) {
+        if (silentReplicas.contains(nodeId)) {
+            return;
+        }
         var decoded = GatewayPacket.read(new BinaryReader(packet.encode()));
         packets.add(() -> replica.receivePacket(leader, 0, decoded));
     }
