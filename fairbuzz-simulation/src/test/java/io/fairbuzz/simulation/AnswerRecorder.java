@@ -181,6 +181,12 @@ final class AnswerRecorder {
         record.promptDelayUs += player.link.sumStallMicros(
                 sentAt, record.displayedAt == 0 ? question.record.ruledAt : record.displayedAt);
         record.uplinkDelayUs += player.link.sumStallMicros(record.inputAt, record.replyReadAt);
+        if (record.hasReceipt()
+                && promptedOnOneConnection
+                && !record.newSession
+                && player.hadOneConnection(sentAt, record.replyReadAt)) {
+            checkDelayLimit();
+        }
         if (record.reply != null
                 && promptedOnOneConnection
                 && !record.newSession
@@ -259,6 +265,14 @@ final class AnswerRecorder {
                         entry.playerId().equals(player.id) && !entry.flags().isEmpty());
     }
 
+    /** Also holds under faults: only a disturbance that the evidence reports lifts the limit. */
+    private void checkDelayLimit() {
+        long delayMicros = arrivedAt - record.promptReadAt - record.acceptedUs;
+        Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
+                evidence.failover() || delayMicros <= player.room.history.maxLinkDelayUs + ESTIMATE_TOLERANCE_MICROS,
+                () -> this + " was accepted with delayMicros=" + delayMicros + " and " + evidence);
+    }
+
     private void checkUndisturbedAnswer() {
         Check.P6_CUTOFF_ECHO_IS_FLAGGED.require(
                 firstCutoffAt == Simulator.NEVER
@@ -267,12 +281,6 @@ final class AnswerRecorder {
                 () -> this + " got a cutoff frame " + (firstCutoffAt - record.promptReadAt) + " us after the prompt");
         Check.P3_DISTURBANCE_HAS_A_CAUSE.require(
                 !record.hasReceipt() || !evidence.failover() || hadCauseForDoubt(), () -> this + " has " + evidence);
-        Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
-                !record.hasReceipt()
-                        || evidence.failover()
-                        || record.exactRoundTripUs - record.acceptedUs
-                                <= player.room.history.maxLinkDelayUs + ESTIMATE_TOLERANCE_MICROS,
-                () -> this + " was accepted with " + evidence);
         if (player.link.kind == PlayerLink.Kind.STEADY_SLOW
                 && hadEstablishedConnection()
                 && record.honesty == Honesty.HONEST) {
