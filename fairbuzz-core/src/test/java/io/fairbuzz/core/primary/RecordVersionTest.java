@@ -18,7 +18,7 @@ class RecordVersionTest implements ReplicaEnvironment {
 
     @Test
     void recordIsWrittenOnlyOnceEveryMemberReadsIt() {
-        CommitPipeline pipeline = new CommitPipeline(this, 1);
+        CommitPipeline pipeline = new CommitPipeline(this, 1, () -> 0);
         LogRecord record = new LogRecord.RemovePlayer("room", "player");
 
         clusterVersion = record.getProtocolVersion() - 1;
