@@ -9,7 +9,10 @@ import java.util.List;
 /** The number of worker processes that a workload needs, and their JVM options. */
 public final class WorkerSizing {
     private static final int MAX_SOCKETS_PER_WORKER = 16_000;
-    private static final int SOCKETS_PER_PLAYER_UNDER_FAULTS = 4;
+    
+    /** A lost player dials its gateway, one fallback, three replicas and a control node at once. */
+    private static final int SOCKETS_PER_PLAYER_UNDER_FAULTS = 6;
+
     private static final long BASE_HEAP_BYTES = 192L << 20;
     private static final long HEAP_BYTES_PER_PLAYER = 48_000;
     private static final long HEAP_BYTES_PER_ANSWER = 1_000;

@@ -69,7 +69,7 @@ public final class EndpointSelector {
         }
         candidates.addUpToMinimum(cluster.getAvailableMembers(), rotation);
         candidates.addUpToMinimum(cluster.getMembers(), rotation);
-        return candidates.getUrls(cluster.getFallbackEndpoints());
+        return candidates.getUrls(cluster.getFallbackEndpoints(rotation));
     }
 
     private @Nullable Member selectFirstFallback(Member gateway, long seed) {

@@ -30,7 +30,7 @@ public interface ClusterView {
     Member findMember(String nodeId);
 
     /** Returns the WebSocket URLs that end every endpoint list, because they are expected to outlast its nodes. */
-    List<String> getFallbackEndpoints();
+    List<String> getFallbackEndpoints(long rotation);
 
     /**
      * Returns the protocol version that every member reads, and so the highest in which a log record may be written. It

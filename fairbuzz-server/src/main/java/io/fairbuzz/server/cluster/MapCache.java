@@ -124,8 +124,12 @@ public final class MapCache implements ClusterView {
     }
 
     @Override
-    public List<String> getFallbackEndpoints() {
-        return configuredFallbackEndpoints.isEmpty() ? map.controlEndpoints : configuredFallbackEndpoints;
+    public List<String> getFallbackEndpoints(long rotation) {
+        List<String> control = map.controlEndpoints;
+        // A lost player dials every endpoint at once, so each further one multiplies a mass reconnect.
+        return configuredFallbackEndpoints.isEmpty() && !control.isEmpty()
+                ? List.of(control.get(Math.floorMod(rotation, control.size())))
+                : configuredFallbackEndpoints;
     }
 
     @Override
