@@ -80,5 +80,20 @@ an error. Apparently Chromium opens a new connection after an overridden error, 
 | Compare the connections' ages, and end the older session | A join's delay between nodes could end the newer one |
 | The same, but close with 4002 | Chosen. A page that still runs joins again, so a wrong refusal costs one reconnect |
 
-A join that is delayed between its gateway and the primary, by less than the 2.6 s that end a stream, can still overtake a
-reload through another node.
+The first version counted a join's delay between nodes as a later handshake, and a new primary accepted whichever join came
+first. Both could evict the reloaded page. Now each packet of the primary carries a clock reading, from which the gateway states
+the earliest time of the handshake, and a join that may be older is refused. The simulation no longer excuses any eviction.
+
+A new primary needs the latest time at which an inherited session can have joined. Its takeover was too late a bound: every
+reload during an outage was refused once, 12,115 refusals in 4,000 seeds of node faults. It uses the last seat record instead.
+
+## A reload with a silent first endpoint
+
+A reload counted as a first join, and so waited 4 s. Dropping the preference for all joins would triple a slow link's
+handshakes when a show starts. So only a known return drops it: the SDK looks for the stored seat of the token's player. Without
+storage, a reload still waits 4 s.
+
+## The probe followed readiness
+
+`GET /v1/play` was an alias of `/readyz`, which fails during the warm-up. After a restart, browsers therefore dialed up to 6 s
+late while their allowance ran. The route now reports the condition under which that allowance runs.

@@ -25,8 +25,9 @@ primary's node. The server then needs no guess.
   snapshot: a replica that lacks it waits longer, which is safe.
 - A planned close is not logged, so a new primary takes the player for lost.
 - The record that 0.1.0 used for a withheld prompt now marks a player without a connection at the opening. Nodes of 0.2.0 read it.
-- A new primary without ages delays its takeover, because gateways replay answers at once and a verdict is final. After a
-  full restart that costs 0.6 s, or 3 s if a replica does not reply.
+- A new primary without a question's age holds the answers that no gateway can bound, and the welcomes of reloaded pages, because
+  a verdict and a timer's start are final. After a full restart that costs them 0.6 s, or 3 s if a replica does not reply.
+  Such answers are no backlog for their gateway, which would otherwise withhold the shard's prompts.
 
 ## What failed on the way
 
@@ -41,6 +42,9 @@ Each row is a simulation seed, out of about 150,000, unless it says otherwise.
 | A replica that catches up ignores logged clock readings | Two followers had no age, though neither had restarted | A reading of its own clock is always valid |
 | Readings go only to the leader | A new primary opened a question before any reading arrived | A replica asks for readings at its start and takeover |
 | A takeover waits 0.6 s for ages | The only clock was behind a slow network | Up to 3 s for a replica that has not replied |
+| The whole takeover waits for ages | On real nodes with one replica down, a shard served nobody for 3 s, twice | Only the inputs that need the age wait |
+| A replica asks for readings once, and only its own logged reading bounds an age | In 2 of 3,000 seeds of node faults, a replica that had been recovering until about the opening had no age. Rarer readings were not the cause: they begin 4 s after a replica finds its leader | It repeats the query every 50 ms, the query counts as a reading, and the reply lets it convert another clock's logged reading |
+| The allowance runs while any node hears clients | Seed 2087069, below | After a node fault, it also stops while the primary's node hears none |
 
 Four checks of the simulation were made strict again, and found:
 
@@ -56,7 +60,8 @@ An excluded player could miss a prompt during a fault, which the checker excused
 Five runs of `random_faults` on 29ef853 (seeds 101 to 105, 200 faults) lost no answer and dropped no reply. Their p99 waits were
 23.6, 21.1, 22.5, 23.4 and 22.0 s, and the longest 45.7 s. Four nodes and the generator shared five cores.
 
-Of the fresh seeds 2,000,000 to 2,099,999 on fe958ac, two failed. One was the check that ignored a frame in transit. The other
-is open. In 2087069, one of three nodes is down, and the other two are each cut off from clients twice. A 900 ms player's
-attempts back off, and the join arrives 89 ms after the ruling. The allowance runs while any node hears clients; stopping it
-whenever the primary's node hears none is untried.
+Of the fresh seeds 2,000,000 to 2,099,999 on fe958ac, two failed. One was the check that ignored a frame in transit. In the other,
+2087069, one of three nodes is down, and the other two are each cut off from clients twice. A 900 ms player's
+attempts back off, and the join arrives 89 ms after the ruling. Stopping the allowance while the primary's node hears no client
+makes that seed pass on that commit. Clients that hold every connection of that node can imitate the fault, and nothing tells the
+two apart. So the rule covers only a player who was lost to a node fault, and ends with the budget of two allowances.
