@@ -30,7 +30,10 @@ class StoredFormatIT {
     Path directory;
 
     static List<StoredFixture> listReleases() {
-        return List.of(new StoredFixture("release-0.1.0"), new StoredFixture("release-0.2.0"));
+        return List.of(
+                new StoredFixture("release-0.1.0"),
+                new StoredFixture("release-0.2.0"),
+                new StoredFixture("release-0.3.0"));
     }
 
     @Test
