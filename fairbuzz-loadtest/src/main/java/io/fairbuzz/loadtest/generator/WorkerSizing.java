@@ -9,7 +9,7 @@ import java.util.List;
 /** The number of worker processes that a workload needs, and their JVM options. */
 public final class WorkerSizing {
     private static final int MAX_SOCKETS_PER_WORKER = 16_000;
-    
+
     /** A lost player dials its gateway, one fallback, three replicas and a control node at once. */
     private static final int SOCKETS_PER_PLAYER_UNDER_FAULTS = 6;
 

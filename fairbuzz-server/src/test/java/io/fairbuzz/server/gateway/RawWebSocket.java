@@ -27,11 +27,20 @@ final class RawWebSocket implements AutoCloseable {
     private final DataInputStream input;
 
     RawWebSocket(Socket socket, InetSocketAddress address) throws IOException {
+        this(connectSocket(socket, address));
+    }
+
+    RawWebSocket(Socket socket) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
         socket.setSoTimeout(20_000);
-        socket.connect(address);
+
         input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    }
+
+    private static Socket connectSocket(Socket socket, InetSocketAddress address) throws IOException {
+        socket.connect(address);
+        return socket;
     }
 
     static byte[] encodeFrame(int firstByte, byte[] payload) {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 
 /** TLS contexts for loopback tests. */
 @SuppressWarnings("deprecation") // SelfSignedCertificate's replacement is in a module that the product does not need.
@@ -32,6 +33,11 @@ final class TestTls {
 
     static SslContext getServerContext() {
         return SERVER_CONTEXT;
+    }
+
+    static SSLSocket wrapClientSocket(Socket connected) throws IOException {
+        return (SSLSocket)
+                CLIENT_CONTEXT.getSocketFactory().createSocket(connected, "localhost", connected.getPort(), true);
     }
 
     static Socket createClientSocket() throws IOException {
