@@ -190,7 +190,7 @@ class RestoreHistoryIT {
             admin.importPage(0, file.computeId(), 0, false, page);
             assertThatThrownBy(() -> admin.importPage(0, "0", 1, true, page))
                     .hasMessageContaining("holds another backup");
-            restartFirstNode(cluster);
+            restartNode(cluster, "n1");
             assertThat(admin.getStatus().risks()).anyMatch(risk -> risk.contains("restore"));
             assertThat(host.sendOnce(0, "GET", "/v1/feeds/0/events", null)
                             .join()
@@ -202,16 +202,19 @@ class RestoreHistoryIT {
             assertThat(admin.getStatus().risks()).noneMatch(risk -> risk.contains("restore"));
 
             long checkpointId = admin.createCheckpoint(0);
-            restartFirstNode(cluster);
+            // Any replica may hold the checkpoint.
+            for (String nodeId : List.of("n1", "n2", "n3")) {
+                restartNode(cluster, nodeId);
+            }
             assertThatThrownBy(() -> admin.exportPage(0, checkpointId, new byte[0]))
                     .hasMessageContaining("holds checkpoint_id");
         }
     }
 
-    private static void restartFirstNode(LocalCluster cluster) throws Exception {
-        cluster.killNode("n1");
-        cluster.restartNode("n1");
-        cluster.waitUntilReady("n1");
+    private static void restartNode(LocalCluster cluster, String nodeId) throws Exception {
+        cluster.killNode(nodeId);
+        cluster.restartNode(nodeId);
+        cluster.waitUntilReady(nodeId);
     }
 
     /** The consumer has processed everything that the original cluster published. */
