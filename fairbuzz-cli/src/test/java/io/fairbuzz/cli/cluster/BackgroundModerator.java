@@ -23,7 +23,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Plays one short room after another, each with buzzer questions, judgements, bans and a close, and records what was confirmed. */
 final class BackgroundModerator implements AutoCloseable {
-    private static final long ANSWER_DELAY_MICROS = 200_000;
+    private static final long FIRST_REACTION_MICROS = 180_000;
+    private static final long SECOND_REACTION_MICROS = 200_000;
 
     private final HostClient host;
     private final PlayerClient players = new PlayerClient();
@@ -82,8 +83,8 @@ final class BackgroundModerator implements AutoCloseable {
 
     private void playRoom() {
         String roomId = host.createRoom(RoomSettings.DEFAULT).join();
-        seatPlayer(roomId, "first", ANSWER_DELAY_MICROS - 1);
-        seatPlayer(roomId, "second", ANSWER_DELAY_MICROS);
+        seatPlayer(roomId, "first", FIRST_REACTION_MICROS);
+        seatPlayer(roomId, "second", SECOND_REACTION_MICROS);
         playQuestion(roomId, 1, "first");
         String successor =
                 host.disqualifyPlayer(roomId, 1, "first", "review").join().winner();
@@ -128,7 +129,7 @@ final class BackgroundModerator implements AutoCloseable {
             @Override
             public void onPrompt(PlayerSession session, ServerMessage.Prompt prompt) {
                 players.scheduleAfter(
-                        ANSWER_DELAY_MICROS, () -> session.submitAnswer(prompt.question(), reactionMicros, null));
+                        reactionMicros, () -> session.submitAnswer(prompt.question(), reactionMicros, null));
             }
         });
         welcomed.orTimeout(60, SECONDS).join();
