@@ -68,7 +68,7 @@ final class GatewaySocket implements PlayerConnection {
             if (session != null
                     && (closeCode == CloseCodes.GOING_AWAY
                             || (closeCode == CloseCodes.SURPLUS && moveSentAt != Simulator.NEVER))) {
-                session.onPlannedClose();
+                session.onPlannedClose(closeCode == CloseCodes.SURPLUS);
             } else if (session != null) {
                 session.onClosed(closeCode == CloseCodes.NORMAL);
             }

@@ -140,12 +140,15 @@ public sealed interface GatewayMessage extends Encodable {
     }
 
     /** Precedes the {@link Detach} of a client that has ended or moved its session. {@code allowanceMicros} is that of its deadlines. */
-    record ReportPlannedClose(int handle, long allowanceMicros) implements GatewayMessage {
+    record ReportPlannedClose(int handle, long allowanceMicros, boolean moved) implements GatewayMessage {
         public static final int PROTOCOL_VERSION = 3;
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(21).writeNumber(handle).writeNumber(allowanceMicros);
+            writer.writeByte(21)
+                    .writeNumber(handle)
+                    .writeNumber(allowanceMicros)
+                    .writeBoolean(moved);
         }
     }
 
@@ -160,7 +163,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 5 -> new ReportAway(reader.readInt(), reader.readBoolean(), reader.readLong());
             case 6 -> new Detach(reader.readInt(), reader.readBoolean());
             case 20 -> new ReportTokenExpiry(reader.readInt());
-            case 21 -> new ReportPlannedClose(reader.readInt(), reader.readLong());
+            case 21 -> new ReportPlannedClose(reader.readInt(), reader.readLong(), reader.readBoolean());
             case 25 -> Join.read(reader, reader.readLong(), reader.readLong());
             case 30 -> SubmitAnswer.read(reader, true);
             default -> throw reader.createTagError(GatewayMessage.class);

@@ -21,7 +21,7 @@ class ReloadTest {
 
     @Test
     void closedPageIsAwaitedUntilTheCutoffPlusItsAllowance() {
-        page.session.onPlannedClose();
+        page.session.onPlannedClose(false);
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
         other.sendAnswer(300);
@@ -32,8 +32,20 @@ class ReloadTest {
     }
 
     @Test
+    void closedPageIsAwaitedDespiteANewerAbandonedConnection() {
+        shard.joinPlayer(shard.gatewayB, "player").silent = true;
+        shard.advanceMillis(20_000);
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        page.session.onPlannedClose(false);
+        shard.advanceMillis(4000);
+        assertThat(other.ruling).isNull();
+    }
+
+    @Test
     void fallingCutoffShortensTheWaitForAClosedPage() {
-        page.session.onPlannedClose();
+        page.session.onPlannedClose(false);
         var closeAfter = new QuestionSettings.CloseAfter(1, 100_000);
         shard.openQuestion(1, new QuestionSettings("1", 60_000_000, 0, null, closeAfter, List.of(), "00"));
         shard.advanceMillis(300);
@@ -48,7 +60,7 @@ class ReloadTest {
         page.session.onClosed(false);
         shard.advanceMillis(300);
         other.sendAnswer(300);
-        shard.joinPlayer(shard.gatewayA, "player").session.onPlannedClose();
+        shard.joinPlayer(shard.gatewayA, "player").session.onPlannedClose(false);
         shard.advanceMillis(7500);
         assertThat(other.ruling).isNull();
     }
@@ -57,7 +69,7 @@ class ReloadTest {
     void playerWhoVanishesAfterAMoveGetsNoReconnectAllowance() {
         var moved = shard.joinPlayer(shard.gatewayB, "player");
         shard.advanceMillis(100);
-        page.session.onPlannedClose();
+        page.session.onPlannedClose(true);
         moved.silent = true;
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
@@ -76,7 +88,7 @@ class ReloadTest {
             }
             shard.advanceMillis(1000);
         };
-        page.session.onPlannedClose();
+        page.session.onPlannedClose(false);
         shard.advanceMillis(100);
         shard.openQuestion(1, 10_000);
         advance.run();
@@ -84,14 +96,14 @@ class ReloadTest {
         assertThat(first.frames).containsExactly("welcome", "prompt 1");
         assertThat(first.elapsedMicros).isEqualTo(Durations.UNKNOWN);
 
-        first.session.onPlannedClose();
+        first.session.onPlannedClose(false);
         advance.run();
         assertThat(joinSession("session-3").elapsedMicros).isGreaterThanOrEqualTo(4_000_000);
     }
 
     @Test
     void reloadedWinnerIsNotVerified() {
-        page.session.onPlannedClose();
+        page.session.onPlannedClose(false);
         shard.advanceMillis(100);
         shard.openQuestion(1, 10_000);
         shard.advanceMillis(400);
