@@ -14,6 +14,9 @@ public final class PeerPreconnector implements AutoCloseable {
     /** Bounds the rate of handshakes. */
     static final int MAX_MESSAGES_PER_TICK = 16;
 
+    /** A larger full mesh would saturate a host with handshakes, so its nodes connect on demand. See journal/large-clusters.md. */
+    private static final int MAX_CONNECTIONS_PER_HOST = 256;
+
     private static final long TICK_SECONDS = 2;
 
     /** Below the transport's idle timeout. */
@@ -47,10 +50,14 @@ public final class PeerPreconnector implements AutoCloseable {
     }
 
     void handleTick() {
+        List<Member> currentMembers = members.get();
+        if (countLocalNodes(currentMembers) * currentMembers.size() > MAX_CONNECTIONS_PER_HOST) {
+            return;
+        }
         tick++;
         dueTicks.values().removeIf(dueTick -> dueTick <= tick);
         int messageCount = 0;
-        for (Member member : members.get()) {
+        for (Member member : currentMembers) {
             if (!member.live() || member.nodeId().equals(localNodeId)) {
                 dueTicks.remove(member.nodeId());
             } else if (messageCount < MAX_MESSAGES_PER_TICK && !dueTicks.containsKey(member.nodeId())) {
@@ -59,5 +66,18 @@ public final class PeerPreconnector implements AutoCloseable {
                 messageCount++;
             }
         }
+    }
+
+    /** Counts the members on this node's host, and this node even before it is a member. */
+    private long countLocalNodes(List<Member> currentMembers) {
+        return currentMembers.stream()
+                .filter(member -> member.nodeId().equals(localNodeId))
+                .findAny()
+                .map(local -> currentMembers.stream()
+                        .filter(member -> member.peerAddress()
+                                .host()
+                                .equals(local.peerAddress().host()))
+                        .count())
+                .orElse(1L);
     }
 }
