@@ -184,7 +184,9 @@ final class AnswerRecorder {
         if (record.hasReceipt()
                 && promptedOnOneConnection
                 && !record.newSession
-                && player.hadOneConnection(sentAt, record.replyReadAt)) {
+                && player.hadOneConnection(sentAt, record.replyReadAt)
+                && player.sockets.stream()
+                        .noneMatch(socket -> socket.welcomedAt >= sentAt && socket.welcomedAt <= record.replyReadAt)) {
             checkDelayLimit();
         }
         if (record.reply != null
@@ -265,7 +267,7 @@ final class AnswerRecorder {
                         entry.playerId().equals(player.id) && !entry.flags().isEmpty());
     }
 
-    /** Also holds under faults: only a disturbance that the evidence reports lifts the limit. */
+    /** Also holds under faults: only a reconnect, or a disturbance that the evidence reports, lifts the limit. */
     private void checkDelayLimit() {
         long delayMicros = arrivedAt - record.promptReadAt - record.acceptedUs;
         Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
@@ -281,6 +283,12 @@ final class AnswerRecorder {
                 () -> this + " got a cutoff frame " + (firstCutoffAt - record.promptReadAt) + " us after the prompt");
         Check.P3_DISTURBANCE_HAS_A_CAUSE.require(
                 !record.hasReceipt() || !evidence.failover() || hadCauseForDoubt(), () -> this + " has " + evidence);
+        Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
+                !record.hasReceipt()
+                        || evidence.failover()
+                        || record.exactRoundTripUs - record.acceptedUs
+                                <= player.room.history.maxLinkDelayUs + ESTIMATE_TOLERANCE_MICROS,
+                () -> this + " was accepted with " + evidence);
         if (player.link.kind == PlayerLink.Kind.STEADY_SLOW
                 && hadEstablishedConnection()
                 && record.honesty == Honesty.HONEST) {
