@@ -65,3 +65,19 @@ Of the fresh seeds 2,000,000 to 2,099,999 on fe958ac, two failed. One was the ch
 attempts back off, and the join arrives 89 ms after the ruling. Stopping the allowance while the primary's node hears no client
 makes that seed pass on that commit. Clients that hold every connection of that node can imitate the fault, and nothing tells the
 two apart. So the rule covers only a player who was lost to a node fault, and ends with the budget of two allowances.
+
+Two further ranges of 100,000 seeds did not pass:
+
+| Seeds | Commit | Lost answers | Other failures |
+|---|---|---|---|
+| From 9,000,000 | 80f55f2 | 4 | 25 of a new delay check, and an unflagged echo of the cutoff (9070445, not traced) |
+| From 9,100,000 | c1663e2 | 3, not traced: 9147376, 9177929, 9185578 | 18 of that delay check |
+
+- Two of the four were a closed page that counted as a move, because a newer, abandoned connection was still attached. In the
+  third, the primary's node was unreachable and had no connection to notice it. c1663e2 fixes these. After a node fault, a
+  primary's node without clients now waits two allowances.
+- The fourth, 9007062, is open: a client that cannot recognize its reload dials a silent node alone for 4 s.
+- The delay check ignored that a reconnect lifts the limit. After its correction, 9 of the 25 remained. In 8, a gateway had
+  replayed the connection, and the evidence omitted that disturbance, which it now reports. 9050033 is open.
+- Seed 783 is open too. A gateway runs for an instant between two pauses and pings after the primary has ended its stream. The
+  client therefore dials about 3 s later, and its join is 0.27 s late. A batch's clock reading could show that it is stale; untried.
