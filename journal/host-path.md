@@ -15,7 +15,8 @@ In `cuvette_backend_250k`, the host opens questions in batches and long-polls ev
 ## Decision
 
 - The client starts its rotation at a random node.
-- `PeerPreconnector` keeps a priority connection to every live node. Up to 8 small polls for each peer use it; that limit
+- `PeerPreconnector` keeps a priority connection to every live node, except in
+  [large clusters](large-clusters.md#release-030). Up to 8 small polls for each peer use it; that limit
   keeps a flood of replies from delaying Raft. Their frames are written by the calling thread.
 - A primary that holds the question open registers the poll without a ReadIndex. When it applies an entry that it appended
   after the poll arrived, every earlier commit is applied too, so it replies from memory. Any other poll gets a ReadIndex

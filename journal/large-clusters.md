@@ -105,3 +105,33 @@ nodes sized for 2 cores now idle at 2.1% to 2.3% of a core each, 17% less than t
 A rebuild copied 458 MiB at 30 MiB/s to one of 4 two-core nodes on that VM, while 9,000 players answered every 2 s
 (`bench/replication/measure_rebuild.py`). The median round's p99 service lag was 32 and 31 ms during the copy, and
 34 and 26 ms without it, in the two valid runs. With other jobs on the same cores, the copy added 17 to 26 ms.
+
+## Release 0.3.0
+
+Commit 4943657, with one four-core generator for each server. Each row is one run, and passed the history check. Times are
+in ms; CPU is the median server's in the 2 s of a burst.
+
+| Players, servers | System | Service lag p50 / p99 | Prompt lag p99 | Ruling wait p99 | CPU | Generator lag p99 |
+|---|---|---|---|---|---|---|
+| 250,000, 32 | Fairbuzz | 72 / 600 | 403 | 2,077 | 776 | 7 |
+| | Fairbuzz | 88 / 637 | 302 | 2,128 | 713 | 9 |
+| | `bench/floor` | 20 / 328 | 229 | 3,039 | 420 | 8 |
+| 1,000,000, 128 | Fairbuzz, 5 rounds | 108 / 991 | 546 | 3,580 | 702 | 11 |
+| | C, 3 rounds | 11 / 750 | 325 | 3,015 | 325 | 12 |
+
+Release 0.2.0 had 180 / 1,338 and a prompt lag of 2,900 with a million players. **The target of 500 ms is missed, by C
+too.** The hypervisor stole 570 ms of the median server's burst, and up to 1,870 ms; the node's threads waited four times as
+long as they ran. We did not try more servers. The p99 ruling wait rose from 2.4 s in round 1 to 6.7 s in round 5, which we
+did not trace.
+
+C has no figure on 32 servers. All three runs exceeded our timeout of 152 s, which also canceled the remaining repeats. In
+the one that we read, a single worker had not finished its rounds.
+
+**1,000 nodes did not become ready in 120 s.** A machine was lost during the run, and we first blamed that. But the logs
+showed 80,000 failed connections before the loss: `PeerPreconnector` was opening a full mesh, 64 outgoing TLS handshakes
+a second on each machine. One slow machine's node could not form its shards, and every node waits for every new shard.
+Nodes now connect in advance only if that takes at most 256 connections from their host.
+
+The same mesh took the partition proxies of 100 local nodes to the limit of 20,000 open files. They now run in child
+processes of at most about 10,000 sockets. With the nodes on 8 cores, that run then reached its full restart, which
+outlasted the remaining rounds, so its history was not checked.

@@ -33,3 +33,16 @@ of 2.6 s, and **failed**: two under-reporting players won unflagged, 153 and 157
 a verified winner, and no eligible answer was refused. Both had reconnected after the full restart, and the generator
 delayed their frames by 0.4 and 1.0 s. If it delayed their control pongs too, they looked like slower links; we did not
 prove that.
+
+## Release 0.3.0
+
+The workloads of `bench/failures` on an idle 32-core VM, three alternating runs. All passed the history check.
+
+| Measure | 7e2de63 (0.2.0) | 4943657 |
+|---|---|---|
+| Spike: ruling wait p99, s | 11.9, 10.2, 13.8 | 6.8, 6.8, 6.8 |
+| Other rooms' service lag p99 in the fault's round, ms | 10, 8, 21 | 29, 29, 32 |
+| The same in other rounds | 11, 13, 11 | 31, 32, 32 |
+| Peak resident size of the 8 nodes, MiB | 3,129, 3,218, 3,027 | 3,019, 3,214, 3,217 |
+
+The lightly loaded rooms' 30 ms equal that commit's interval of paced entries.

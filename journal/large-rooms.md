@@ -90,3 +90,17 @@ kept in `experiments/primary-without-players`.
 
 The same room on two 8-core server VMs collapsed into a reconnect storm: their virtual network dropped up to 14% of the
 packets sent. No history was checked.
+
+## Release 0.3.0
+
+`bench/small-rooms` on an idle 32-core VM, three alternating runs, all with a passing history check. The large room's
+generator lag was 10 to 16 ms, just over the limit; the small rooms' was valid. Service lag in ms:
+
+| Commit | Large room p50 | p99 | Same shard p99 | Other shards p99 |
+|---|---|---|---|---|
+| 7e2de63 (0.2.0) | 116, 114, 111 | 231, 229, 221 | 32, 40, 48 | 18, 13, 14 |
+| 70f323b | 93, 104, 102 | 253, 225, 194 | 34, 54, 61 | 24, 24, 26 |
+
+The whole run takes 15% less CPU, but the small rooms are slower, and each goal is met in only one run of three. G1 paused
+a node for up to 64 to 75 ms in each run, with 100 to 220 MB live; 0.2.0 used ZGC. That is the probable cause, but we did
+not measure the collector's effect by itself.

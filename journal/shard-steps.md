@@ -39,3 +39,20 @@ benchmark's clock also began to advance; we did not find the cause.
 
 One run of `bench/small-rooms` afterward, invalid by generator lag (15 and 27 ms), still misses: small rooms had a p99 of
 100 ms on the same shard and 25 ms elsewhere, and the large room 468 ms.
+
+## Release 0.3.0
+
+The benchmark looped forever once commits were paced at 30 ms, because its clock stood still. It now advances the clock.
+Two changes followed: a player's stored result is decoded only up to the match, and a question's index buckets are stored
+128 at a time. Median (maximum) in ms, from one invocation each on a shared machine:
+
+| Phase | Before | After |
+|---|---|---|
+| Ruling | 5.6 (13.0) | 3.0 (12.1) |
+| Replay with a missed ruling | 11.1 (14.8) | 6.9 (13.1) |
+| The same, total CPU | 6,244 | 3,863 |
+| Replay, which neither change affects | 10.3 (10.8) | 6.1 (7.2) |
+
+The last row shows that the noise of a longest step equals these gains; that row's total CPU stayed at 1,300 ms. Afterward
+the maxima were 4.8 ms for the mass join, 1.0 for the opening, 9.7 for a snapshot and 19.4 for answers. In wall time, steps
+reached 70 to 100 ms, about the length of a G1 pause, and the snapshot after a ruling 124 (246) ms, which we did not trace.
