@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class MutationTest {
     private static final Path CORE_DIRECTORY = Path.of("../fairbuzz-core/src/main/java/io/fairbuzz/core");
     private static final String CLASS_PATH = System.getProperty("java.class.path");
-    private static final int MAX_SEED_COUNT = 200;
+    private static final int MAX_SEED_COUNT = 400;
 
     enum Mutation {
         REPLY_BEFORE_COMMIT("primary/CommitPipeline.java", "if (isIdle()) {", "if (true) {", "HISTORY|P3_"),

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
-    private static final long SEED_COUNT = Long.getLong("simulation.count", 200);
+    private static final long SEED_COUNT = Long.getLong("simulation.count", 400);
 
     @Test
     void everySeedKeepsEveryPromise() throws IOException {
