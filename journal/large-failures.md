@@ -46,3 +46,7 @@ The workloads of `bench/failures` on an idle 32-core VM, three alternating runs.
 | Peak resident size of the 8 nodes, MiB | 3,129, 3,218, 3,027 | 3,019, 3,214, 3,217 |
 
 The lightly loaded rooms' 30 ms equal that commit's interval of paced entries.
+
+After the full restart, with a class archive, the p99 ruling wait fell from 24.7, 21.5 and 24.3 s to 18.9, 18.3 and 18.4 s
+(fa730b2), and still misses 12 s. The receipt lag's p99 was 6.6 s, so we attribute the other 12 s to the wait for vanished
+players. The generator lag was invalid in all six runs, at 11 to 91 ms.
