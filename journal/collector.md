@@ -39,3 +39,5 @@ collections of up to 99 ms. `MetaspaceSize` now lies above the classes' size.
 
 A node that is never quiet pauses whenever eden is full. Beside a room of 100,000, pauses reached 75 ms; see
 [large-rooms.md](large-rooms.md). `FAIRBUZZ_NODE_JAVA_OPTIONS=-XX:+UseZGC` restores ZGC for such a node.
+
+A node's proportional set size was 423, 460 and 435 MiB, against 627, 319 and 438 with 0.2.0.

@@ -88,3 +88,9 @@ rejoin after a full restart is gone.
   port opens, in JVM start and recovery. The rest is rejoining and the grace for players who never return.
 - **A vanished player during a failover** holds their room for the whole grace. A new primary does not know which
   gateway had the player, so it cannot end the wait when that gateway has replayed.
+
+## Release 0.3.0 on overloaded cores
+
+200 random faults passed on 29ef853, with a p99 ruling wait of 21 to 24 s. Of three later runs, each on three overloaded cores and
+with a p99 of 27 to 46 s, **two failed**, and we traced neither. With seed 211 a slow player never got a prompt; with 212 an
+understatement went unflagged.

@@ -50,3 +50,7 @@ The lightly loaded rooms' 30 ms equal that commit's interval of paced entries.
 After the full restart, with a class archive, the p99 ruling wait fell from 24.7, 21.5 and 24.3 s to 18.9, 18.3 and 18.4 s
 (fa730b2), and still misses 12 s. The receipt lag's p99 was 6.6 s, so we attribute the other 12 s to the wait for vanished
 players. The generator lag was invalid in all six runs, at 11 to 91 ms.
+
+**100 local nodes failed on aa04cba**, with 22,471 refused answers and 114 wrong winners. The generator ran out of file
+descriptors, its players reconnected all at once, and the full restart took 155 s, far beyond any room's wait. Workers now use one
+control endpoint and are sized by their sockets, and nodes bound their advance connections.

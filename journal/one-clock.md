@@ -117,3 +117,9 @@ report queued joins to shards for which it has no stream. Seed 96488 still fails
 for a lone silent player, or an earlier detection of small stalls. Seeds 15822 and 27975 pass, with no evidence that their causes are gone.
 
 Open: a delayed join of an older session can still evict a newer one. Ordering sessions needs a counter from the client.
+
+## A slow join
+
+The promise check found a winner on a steady 900 ms link flagged, in a question that opened within 1.5 s of the welcome: too few
+round trips had confirmed the link. The join now counts as one of them. The price, found by reading the code: a script that
+delays its own join can have a spike confirmed as its link after 1.6 s. Its win is then unflagged, though never verified.

@@ -148,3 +148,14 @@ took a sixth of their CPU time in these 3 rounds. The killed machine returned af
 
 70,000 joins in 10 s had a p99 of 88 to 220 ms. A player took 4.0 to 4.6 KB of heap, replicas included, and an answer 31.8
 bytes of disk on each replica. The first complete version, commit ab31a56, had a p99 of 402 to 508 ms on one machine.
+
+## Figures of 0.2.0 that were not measured again
+
+The generator of that release had a p99 lag of up to 111 ms, so these do not compare with later figures.
+
+| p99 service lag, ms | Fairbuzz | With TLS | C | Socket.IO |
+|---|---|---|---|---|
+| 250,000 players on 64 machines | 737, 639, 647 | 610, 694, 686 | 61, 57, 50 | 736, 804, 804, from only those generators that finished |
+| `burst_fiber_62k`, 8 nodes on 16 cores of one machine | 76, 81, 70 | 107, 102, 95 | 53, 48, 39 | 440, 234, 300 |
+
+Socket.IO used 1,185 ms of a machine's CPU in 2 s of a burst, and 508 ms idle.
