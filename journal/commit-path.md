@@ -51,6 +51,12 @@ only the second run was profiled. We had expected more. The work itself, about 1
   a refusal, and a departure, now wait for the next entry.
 - The warm-up ran protocol version 2, and had no departure or rejoin during a question. Round 1 spent 44 ms compiling.
 
+## What batching cost a lightly loaded shard
+
+Entries 30 ms apart raised its p99 lag from 12 to 31 ms, so the interval now grows from 10 to 30 ms with the seats. And when both
+other nodes were lost just after a ruling, the batched follower lacked it in 5 of 6 trials. Below 1,000 seats, both followers now get
+each entry at once, and 0 of 6 trials lost a ruling.
+
 ## Not built
 
 - **One liveness message for each pair of nodes.** Among 64 nodes, a pair rarely shares two groups. Most of the idle messages
