@@ -69,7 +69,7 @@ each entry at once, and 0 of 6 trials lost a ruling.
 
 ## Steps on 64 machines
 
-Each row is another cluster, so compare the ratios to the floor beside it. All but the last are single runs.
+Each row is another cluster, so compare the ratios to the floor beside it. The last two rows are medians of three runs; the others are single runs.
 
 | Version | Burst CPU, ms | Idle CPU, ms | Service lag p99, ms | Prompt lag p99, ms |
 |---|---|---|---|---|
@@ -77,3 +77,10 @@ Each row is another cluster, so compare the ratios to the floor beside it. All b
 | Prototypes, callers run the primary, placement by players; the same cluster | 482 (1.97) | 129 (1.48) | 84 (1.40) | 184 (1.71) |
 | The same with one event loop | 470 (1.92) | 122 (1.40) | 97 (1.61) | 193 (1.80) |
 | [G1](collector.md) | 455 (1.80) | 114 (1.28) | 86 (1.15) | 172 (1.17) |
+| e375200 | 438 (1.67) | 111 (1.11) | 98 (1.29) | 168 (1.23) |
+| fd4db5e, which calls the TLS library directly | 462 (1.68) | 116 (1.13) | 124 (1.83) | 193 (1.48) |
+
+Each of the last two series missed one target. In the first, TLS had 1.57 times the plaintext lag, with one machine losing half
+its CPU time to the hypervisor, and 2.6% of honest winners were flagged. In the second, TLS had 0.97 times the lag, and 3.1% were
+flagged. A killed node's rooms waited 2.4 and 1.2 s at the median. The generator improved too: with the older one, 0.2.0 had
+[far worse figures](separate-machines.md) than in this table.
