@@ -23,7 +23,9 @@ import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Plays one short room after another, each with buzzer questions, judgements, bans and a close, and records what was confirmed. */
 final class BackgroundModerator implements AutoCloseable {
-    private static final long FIRST_REACTION_MICROS = 199_999;
+    /** The timer starts after the stopwatch, so with a smaller lead the client could pass at the cutoff before it fires. */
+    private static final long FIRST_REACTION_MICROS = 180_000;
+
     private static final long SECOND_REACTION_MICROS = 200_000;
 
     private final HostClient host;
