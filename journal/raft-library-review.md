@@ -35,3 +35,11 @@ checked by size only, so a flipped bit in one is still copied, and stops whichev
 RocksDB runs without a write-ahead log, so a checkpoint must flush the memtable. Its header documents that the default
 arguments always flush and that table files are hard-linked, and the Java binding passes the defaults (read in the
 project's repository, not at the tag of 11.8.1).
+
+## A follower that stays in the snapshot state
+
+`RandomReplicaFaultsTest` once timed out on a follower that had returned with an old disk. Its rejection of pipelined entries arrived
+after the leader had begun to install a snapshot. `Replicator` then released the snapshot and ignored the installation's reply, but kept
+its state, which forbids another installation. `RaftRequestSender` now reports that rejection as a failed request. The diagnosis comes
+from the log and the source; no test reproduces it. The same can still follow a rejected probe, or an installation that starts between
+the check and the library's lock.
