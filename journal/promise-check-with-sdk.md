@@ -47,3 +47,12 @@ exempted any ruling that said `time_limit`, however early.
   after a stall. With input dispatched first, as in a browser, this did not recur.
 - Five probes required a refusal after a reconnect. The timing model accepts in doubt, so they now require a refusal, or a
   flag with the whole age in the evidence and no verified win.
+
+## Release 0.3.0 on separate machines
+
+Commit 6df7e6b, seed 4177: 200 players, and four TLS nodes with four power losses, four partitions and a restart in 185 s. Of 47 tested
+checks, two failed; nothing was paused.
+
+- **One of 4,047 honest answers was lost.** During a one-way partition, a mobile player was closed with 4002. All four new handshakes took
+  6 to 7 s, and the first join came 1.9 s after the ruling. We did not find what delayed them.
+- The checker expected a winner in the event of a question that was voided while open. It now requires that there is none.

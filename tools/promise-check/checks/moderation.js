@@ -10,6 +10,7 @@ import { getContenders } from './rulings.js';
 
 /** @param {Round} round @param {Json[]} judgements @returns {string | null} */
 export function computeWinner(round, judgements) {
+  if (round.ruling.close_reason === 'voided') return null;
   const isRemoved = (/** @type {Json} */ entry) =>
     judgements.some(({ kind, player_id }) => kind === 'void' || player_id === entry.player_id);
   return getContenders(round).find((entry) => !isRemoved(entry))?.player_id ?? null;
