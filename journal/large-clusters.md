@@ -130,7 +130,8 @@ the one that we read, a single worker had not finished its rounds.
 **1,000 nodes did not become ready in 120 s.** A machine was lost during the run, and we first blamed that. But the logs
 showed 80,000 failed connections before the loss: `PeerPreconnector` was opening a full mesh, 64 outgoing TLS handshakes
 a second on each machine. One slow machine's node could not form its shards, and every node waits for every new shard.
-Nodes now connect in advance only if that takes at most 256 connections from their host.
+Nodes now connect in advance only if that takes at most 256 connections from their host. With that, 1,008 nodes on 63 four-core
+machines passed; [the manual](../docs/performance.md) has the figures.
 
 The same mesh took the partition proxies of 100 local nodes to the limit of 20,000 open files. They now run in child
 processes of at most about 10,000 sockets. With the nodes on 8 cores, that run then reached its full restart, which
