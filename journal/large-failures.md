@@ -54,3 +54,6 @@ players. The generator lag was invalid in all six runs, at 11 to 91 ms.
 **100 local nodes failed on aa04cba**, with 22,471 refused answers and 114 wrong winners. The generator ran out of file
 descriptors, its players reconnected all at once, and the full restart took 155 s, far beyond any room's wait. Workers now use one
 control endpoint and are sized by their sockets, and nodes bound their advance connections.
+
+On 6df7e6b the run had no wrong winner and refused no eligible answer, but **still failed**, with two violations. An under-reporting player
+won unflagged in the round after the full restart, 153 ms slower than the runner-up. The generator's lag was 424 ms at p99.
