@@ -42,14 +42,7 @@ class BackupIT {
         try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory.resolve("original"), 3));
                 var client = connectClient(cluster)) {
             Path workload = Files.writeString(directory.resolve("workload.json"), WORKLOAD);
-            var load = CompletableFuture.supplyAsync(() -> runCommand(
-                    "load",
-                    "--workload",
-                    workload,
-                    "--output",
-                    directory.resolve("load"),
-                    "--cluster",
-                    cluster.getManifestFile()));
+            var load = CompletableFuture.supplyAsync(() -> runLoad(cluster, workload, directory.resolve("load")));
             do {
                 Thread.sleep(100);
                 rulingsBefore = readRulings(client);
@@ -105,6 +98,11 @@ class BackupIT {
                             client.createRoom(new RoomSettings(1200, 3000)).join()))
                     .isGreaterThan(2);
         }
+    }
+
+    static int runLoad(LocalCluster cluster, Path workload, Path outputDirectory) {
+        return runCommand(
+                "load", "--workload", workload, "--output", outputDirectory, "--cluster", cluster.getManifestFile());
     }
 
     static int runCommand(Object... arguments) {

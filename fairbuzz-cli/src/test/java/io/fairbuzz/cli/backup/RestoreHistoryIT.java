@@ -120,14 +120,7 @@ class RestoreHistoryIT {
             Path workload = Files.writeString(
                     directory.resolve("workload.json"),
                     BackupIT.WORKLOAD.replace("\"rounds\": 4", "\"rounds\": 8, \"judgement_share\": 0.5"));
-            var load = executor.submit(() -> runCommand(
-                    "load",
-                    "--workload",
-                    workload,
-                    "--output",
-                    directory.resolve("load"),
-                    "--cluster",
-                    cluster.getManifestFile()));
+            var load = executor.submit(() -> BackupIT.runLoad(cluster, workload, directory.resolve("load")));
             Polling.waitUntil(
                     () -> readFeeds(host).values().stream()
                                     .flatMap(List::stream)

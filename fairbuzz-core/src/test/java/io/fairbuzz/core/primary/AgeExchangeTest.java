@@ -10,7 +10,6 @@ import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.stream.GatewayPacket;
-import io.fairbuzz.core.stream.ReplicaPacket;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -28,7 +27,7 @@ class AgeExchangeTest {
     private Replica restarted = new Replica(2);
 
     /** Has applied an opening at true time 0, which only a reading of clock 1 precedes. */
-    private final class Replica implements ReplicaEnvironment {
+    private final class Replica extends StubReplicaEnvironment {
         final Queue<GatewayPacket> sentPackets = new ArrayDeque<>();
         final ShardState state = new ShardState(new Archive(new MemoryStore()));
         final QuestionAges ages = new QuestionAges(this);
@@ -73,19 +72,6 @@ class AgeExchangeTest {
 
         @Override
         public void appendEntry(long term, byte[] entry) {}
-
-        @Override
-        public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {}
-
-        @Override
-        public String findLeader() {
-            return null;
-        }
-
-        @Override
-        public boolean isAcceptingPlayers() {
-            return true;
-        }
     }
 
     @Test

@@ -6,13 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.stream.GatewayPacket;
-import io.fairbuzz.core.stream.ReplicaPacket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class RecordVersionTest implements ReplicaEnvironment {
+class RecordVersionTest extends StubReplicaEnvironment {
     private final List<LogRecord> appendedRecords = new ArrayList<>();
     private int clusterVersion;
 
@@ -62,18 +61,5 @@ class RecordVersionTest implements ReplicaEnvironment {
     @Override
     public long readClock() {
         return 0;
-    }
-
-    @Override
-    public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {}
-
-    @Override
-    public String findLeader() {
-        return null;
-    }
-
-    @Override
-    public boolean isAcceptingPlayers() {
-        return true;
     }
 }
