@@ -40,6 +40,13 @@ project's repository, not at the tag of 11.8.1).
 
 `RandomReplicaFaultsTest` once timed out on a follower that had returned with an old disk. Its rejection of pipelined entries arrived
 after the leader had begun to install a snapshot. `Replicator` then released the snapshot and ignored the installation's reply, but kept
-its state, which forbids another installation. `RaftRequestSender` now reports that rejection as a failed request. The diagnosis comes
-from the log and the source; no test reproduces it. The same can still follow a rejected probe, or an installation that starts between
-the check and the library's lock.
+its state, which forbids another installation.
+
+| Option | Result |
+|---|---|
+| Report a rejection of entries during an installation as a failed request | The first fix. It missed a rejected probe, and an installation that starts between its check and the library's lock |
+| Replace a replicator that makes no progress for some time | Not built. It needs a timer in idle groups, and no timeout suits a snapshot copy of any size |
+| After each response, check under the replicator's lock that it is replicating, has a request in flight or has a retry scheduled, and otherwise schedule a probe | Chosen: `StalledReplicators`. It does not depend on which response caused the stall. A current follower's acceptance skips the check, so a commit costs nothing more |
+
+`StalledReplicatorsTest` holds the leader's requests and delivers the late rejection. With the first fix, its follower got no entry in
+the 30 s after a rejected probe.

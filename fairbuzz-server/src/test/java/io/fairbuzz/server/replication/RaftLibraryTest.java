@@ -14,8 +14,10 @@ class RaftLibraryTest {
                         .getCodeSource()
                         .getLocation()
                         .getPath())
-                .as("review the locks and private members that RaftNode uses before changing the library")
+                .as(
+                        "review the locks and private members that RaftNode and StalledReplicators use before changing the library")
                 .endsWith("/jraft-core-1.4.1.jar");
         MethodHandles.lookup().ensureInitialized(RaftNode.class);
+        MethodHandles.lookup().ensureInitialized(StalledReplicators.class);
     }
 }

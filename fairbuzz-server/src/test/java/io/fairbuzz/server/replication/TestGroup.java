@@ -2,12 +2,15 @@ package io.fairbuzz.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import io.fairbuzz.server.transport.CertificateAuthority;
+import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NettyNodeTransport;
 import io.fairbuzz.server.transport.NodeTransport;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,6 +47,9 @@ final class TestGroup implements AutoCloseable {
     }
 
     final List<String> fatalErrors = new CopyOnWriteArrayList<>();
+
+    /** Takes a Raft request and its receiver's node ID, and returns the response, or null to send the request. */
+    volatile BiFunction<String, Message, CompletableFuture<Message>> interceptor;
 
     private final Path root;
     private final ReplicationOptions options;
@@ -82,7 +89,10 @@ final class TestGroup implements AutoCloseable {
         NettyNodeTransport transport = new NettyNodeTransport(AUTHORITY.issue(nodeId), addresses::get, null, meters);
         try {
             ReplicationService service = new RaftReplicationService(
-                    transport, options, meters, (message, cause) -> fatalErrors.add(message + ": " + cause));
+                    interceptRequests(transport),
+                    options,
+                    meters,
+                    (message, cause) -> fatalErrors.add(message + ": " + cause));
             RecordingStateMachine stateMachine = new RecordingStateMachine();
             addresses.put(nodeId, transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
             ReplicatedLog log = service.startGroup("test", getDirectory(nodeId), initialMembers, stateMachine);
@@ -91,6 +101,21 @@ final class TestGroup implements AutoCloseable {
             transport.close();
             throw new IllegalStateException(e);
         }
+    }
+
+    private NodeTransport interceptRequests(NodeTransport transport) {
+        return (NodeTransport) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {NodeTransport.class}, (_, method, arguments) -> {
+                    var current = interceptor;
+                    if (current != null && method.getName().equals("request") && arguments[1] == MessageType.RAFT) {
+                        RaftRpc rpc = RaftRpc.decode((byte[]) arguments[2]);
+                        CompletableFuture<Message> response = current.apply((String) arguments[0], rpc.message());
+                        if (response != null) {
+                            return response.thenApply(message -> new RaftRpc(rpc.groupId(), message).encode());
+                        }
+                    }
+                    return method.invoke(transport, arguments);
+                });
     }
 
     /** Closes the sockets first, so that the node hands nothing over. */

@@ -1,0 +1,105 @@
+package io.fairbuzz.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.google.protobuf.Message;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Intercepts a leader's requests to one follower, and delivers a rejection after a snapshot installation has begun. */
+@Tag("slow")
+class StalledReplicatorsTest {
+    private static final List<String> MEMBERS = List.of("a", "b", "c");
+
+    enum RequestKind {
+        HEARTBEAT,
+        PROBE,
+        ENTRIES,
+        SNAPSHOT,
+        OTHER
+    }
+
+    private record HeldRequest(Message request, CompletableFuture<Message> response) {}
+
+    /** The oldest request of each kind. The others are never answered. */
+    private final Map<RequestKind, HeldRequest> heldRequests = new ConcurrentHashMap<>();
+
+    @ParameterizedTest
+    @EnumSource(names = {"PROBE", "ENTRIES"})
+    void replicatesInTheSameTermAfterARejectionDuringAnInstallation(RequestKind rejectedKind, @TempDir Path directory) {
+        try (TestGroup group = new TestGroup(directory, ReplicationOptions.createDefault())) {
+            group.startNodes(MEMBERS);
+            group.commitEntry("first");
+            MEMBERS.forEach(group::readEntries);
+            TestGroup.Replica leader = group.waitForLeader();
+            long term = leader.stateMachine().leaderTerm;
+            String follower = leader.getNodeId().equals("c") ? "b" : "c";
+
+            group.interceptor = (nodeId, request) -> nodeId.equals(follower) ? holdRequest(request) : null;
+            if (rejectedKind == RequestKind.PROBE) {
+                rejectRequest(RequestKind.HEARTBEAT);
+                waitForRequest(RequestKind.PROBE);
+            }
+            // The second snapshot truncates the log up to the first.
+            for (String entry : List.of("second", "third")) {
+                group.commitEntry(entry);
+                TestGroup.retryUntilSuccess("a snapshot is saved", leader.log()::takeSnapshot);
+            }
+            rejectRequest(RequestKind.HEARTBEAT);
+            waitForRequest(RequestKind.SNAPSHOT);
+            HeldRequest heartbeat = waitForRequest(RequestKind.HEARTBEAT);
+            group.interceptor = null;
+            sendResponse(heartbeat, true);
+            rejectRequest(rejectedKind);
+
+            group.commitEntry("fourth");
+            RecordingStateMachine followerState = group.getReplica(follower).stateMachine();
+            TestGroup.waitUntil(
+                    "the follower catches up", () -> followerState.getEntries().contains("fourth"));
+            assertThat(followerState.getEntries()).containsExactly("first", "second", "third", "fourth");
+            assertThat(leader.stateMachine().leaderTerm).isEqualTo(term);
+        }
+    }
+
+    private CompletableFuture<Message> holdRequest(Message request) {
+        RequestKind kind = switch (request) {
+            case AppendEntriesRequest append when append.getEntriesCount() > 0 -> RequestKind.ENTRIES;
+            case AppendEntriesRequest append -> append.hasData() ? RequestKind.PROBE : RequestKind.HEARTBEAT;
+            case InstallSnapshotRequest _ -> RequestKind.SNAPSHOT;
+            default -> RequestKind.OTHER;
+        };
+        HeldRequest held = new HeldRequest(request, new CompletableFuture<>());
+        heldRequests.putIfAbsent(kind, held);
+        return held.response();
+    }
+
+    private HeldRequest waitForRequest(RequestKind kind) {
+        TestGroup.waitUntil("the leader sends kind=" + kind, () -> heldRequests.containsKey(kind));
+        return heldRequests.get(kind);
+    }
+
+    private void rejectRequest(RequestKind kind) {
+        waitForRequest(kind);
+        sendResponse(heldRequests.remove(kind), false);
+    }
+
+    private static void sendResponse(HeldRequest held, boolean success) {
+        AppendEntriesRequest request = (AppendEntriesRequest) held.request();
+        held.response()
+                .complete(AppendEntriesResponse.newBuilder()
+                        .setTerm(request.getTerm())
+                        .setSuccess(success)
+                        .setLastLogIndex(1)
+                        .build());
+    }
+}
