@@ -21,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
@@ -29,9 +30,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** API keys, player tokens and TLS of the client port. Thread-safe. Changed files take effect without a restart. */
 public final class ClientSecurity implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientSecurity.class);
     private static final int RELOAD_INTERVAL_SECONDS = 2;
 
     private final ScheduledExecutorService reloadExecutor = Executors.newSingleThreadScheduledExecutor(
@@ -43,6 +48,9 @@ public final class ClientSecurity implements AutoCloseable {
     /** Keys that were deleted from a key file that is invalid, so that a typo cannot undo their revocation. */
     private volatile Set<String> revokedApiKeys = Set.of();
 
+    /** As of the start or the last reload. */
+    private volatile @Nullable String certificateProblem;
+
     private @Nullable CertificateSigner signer;
     private @Nullable KeyFile signerKeys;
 
@@ -50,6 +58,9 @@ public final class ClientSecurity implements AutoCloseable {
         this.keys = keys;
         this.stampKey = keys.get().stampKey();
         this.tlsContext = tlsContext;
+        if (tlsContext != null) {
+            checkCertificate(tlsContext.get());
+        }
     }
 
     /** Loads the files of {@code config}. Throws {@link IllegalArgumentException} for plaintext beyond loopback. */
@@ -144,10 +155,7 @@ public final class ClientSecurity implements AutoCloseable {
             problems.add(
                     "The stamp_key of client.keys_file differs from the one in use. Restore it, or stop all nodes before you start any.");
         }
-        if (tlsContext != null && tlsContext.get().needsRenewal(Instant.now())) {
-            problems.add(
-                    "Renew client.tls.certificate_file: " + tlsContext.get().describeValidity() + ".");
-        }
+        Optional.ofNullable(certificateProblem).ifPresent(problems::add);
         return new SecurityReport(
                 Map.of(
                         "api_keys",
@@ -204,7 +212,18 @@ public final class ClientSecurity implements AutoCloseable {
         revokedApiKeys = deletedKeys;
         if (tlsContext != null) {
             tlsContext.reloadIfChanged();
+            checkCertificate(tlsContext.get());
         }
+    }
+
+    /** Logs each new problem, because a client that verifies an invalid certificate can read neither the status nor the metrics. */
+    private void checkCertificate(ClientTls tls) {
+        Instant now = Instant.now();
+        String problem = tls.findProblem(now);
+        if (problem != null && !problem.equals(certificateProblem)) {
+            LOGGER.atLevel(tls.isValid(now) ? Level.WARN : Level.ERROR).log(problem);
+        }
+        certificateProblem = problem;
     }
 
     private static boolean containsKey(Collection<String> validKeys, String key) {

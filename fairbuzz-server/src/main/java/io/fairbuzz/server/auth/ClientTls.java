@@ -34,11 +34,26 @@ record ClientTls(SslContext context, Instant notBefore, Instant notAfter) {
                                 < 0);
     }
 
-    String describeValidity() {
+    /** Returns null while the chain needs no renewal. */
+    @Nullable
+    String findProblem(Instant now) {
+        if (now.isAfter(notAfter)) {
+            return "Renew client.tls.certificate_file: it has expired, so clients refuse this node; "
+                    + describeValidity() + ".";
+        }
+        if (now.isBefore(notBefore)) {
+            return "Check the clock and client.tls.certificate_file: it is not valid yet; " + describeValidity() + ".";
+        }
+        return needsRenewal(now)
+                ? "Renew client.tls.certificate_file: it expires soon; " + describeValidity() + "."
+                : null;
+    }
+
+    private String describeValidity() {
         return "the certificate chain is valid only from " + notBefore + " until " + notAfter;
     }
 
-    private boolean isValid(Instant now) {
+    boolean isValid(Instant now) {
         return !now.isBefore(notBefore) && !now.isAfter(notAfter);
     }
 

@@ -11,7 +11,9 @@ import io.fairbuzz.protocol.signing.SigningKeySet;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.ssl.SslContext;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -300,6 +302,32 @@ class ClientSecurityTest {
                             "fairbuzz_tls_certificate_expiry_seconds ",
                             "fairbuzz_tls_certificate_renewal_due " + (expectedReload ? expectedProblemCount : 0)
                                     + ".0");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-90, -1, ERROR, has expired", "1, 90, ERROR, is not valid yet", "-80, 10, WARN, expires soon"})
+    void startsWithAnInvalidCertificateAndReportsTheCauseUntilItIsReplaced(
+            int startDay, int endDay, String expectedLevel, String expectedCause) throws Exception {
+        KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        ClientSecurityConfig config = new ClientSecurityConfig(
+                keysFile, writeCertificate(pair, "SHA256withECDSA", startDay, endDay), writePrivateKey(pair), false);
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        PrintStream standardError = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try (ClientSecurity tls = ClientSecurity.start(config, InetAddress.getLoopbackAddress())) {
+            assertThat(tls.createReport().problems()).singleElement().asString().contains(expectedCause);
+            tls.reloadFiles();
+            assertThat(log.toString(UTF_8).lines().filter(line -> line.contains("client.tls.certificate_file")))
+                    .singleElement()
+                    .asString()
+                    .contains(expectedLevel, expectedCause, "valid only from");
+
+            writeCertificate(pair, "SHA256withECDSA");
+            tls.reloadFiles();
+            assertThat(tls.createReport().problems()).isEmpty();
+        } finally {
+            System.setErr(standardError);
         }
     }
 
