@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** A {@code fairbuzz load} process with one round every 4 s. The property {@code fairbuzz.test.players} sets its size. */
 record BackgroundLoad(Process process, Path logFile, int roundCount) implements AutoCloseable {
@@ -80,10 +81,11 @@ record BackgroundLoad(Process process, Path logFile, int roundCount) implements 
     /** Waits for the check of the history, which fails on any violation, wrong winner or refused eligible answer. */
     void assertPassed() throws IOException, InterruptedException {
         int exitCode = process.waitFor();
-        Files.readAllLines(logFile).stream()
+        String report = Files.readAllLines(logFile).stream()
                 .filter(line -> !line.startsWith("Round "))
-                .forEach(System.out::println);
-        assertThat(exitCode).as("exit code; see %s", logFile).isZero();
+                .collect(Collectors.joining("\n"));
+        System.out.println(report);
+        assertThat(exitCode).as("exit code; %s has:%n%s", logFile, report).isZero();
     }
 
     @Override
