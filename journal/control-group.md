@@ -46,3 +46,15 @@ leader waits 6 times longer when many nodes are overdue together. Its clock coun
 intervals for each tick. In the next run, status samples 8 s apart showed no false `down` during the rounds and 10 while
 all players left, and the lost machine's 24 shards were whole again after 85 s. That run also had more load machines and
 a quieter network, so the gain of these changes alone is not known.
+
+## Control members as fallback endpoints
+
+An issued endpoint list does not change, so its last entries must outlast the room's nodes. `MembershipUnderLoadIT` drains 6 of
+12 nodes, one of them a control member, while players join with earlier tokens.
+
+| Control members in a list | Consequence |
+|---|---|
+| All (0.2.0) | Once clients dialed every endpoint, a restart of 100 nodes sent each player to the same five, and exhausted the generator's sockets |
+| One | The test failed intermittently: a list can consist of drained nodes only, and its player never joins |
+| A majority | Passes that test with one entry fewer, but weakens 0.2.0's behavior for the usual group of three |
+| Three, in rotation | Chosen: all of three, and a majority of five |

@@ -10,8 +10,8 @@ import java.util.List;
 public final class WorkerSizing {
     private static final int MAX_SOCKETS_PER_WORKER = 16_000;
 
-    /** A lost player dials its gateway, one fallback, three replicas and a control node at once. */
-    private static final int SOCKETS_PER_PLAYER_UNDER_FAULTS = 6;
+    /** A lost player dials its gateway, one fallback, three replicas and three control members at once. */
+    private static final int SOCKETS_PER_PLAYER_UNDER_FAULTS = 8;
 
     private static final long BASE_HEAP_BYTES = 192L << 20;
     private static final long HEAP_BYTES_PER_PLAYER = 48_000;

@@ -4,6 +4,7 @@ import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.transport.ProtocolVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MapCache implements ClusterView {
     static final int MAX_RECENT_CHANGE_COUNT = 128;
+
+    /**
+     * An issued list stays usable after the removal of any nodes that include at most two control members. A lost player
+     * dials every endpoint, so each further one adds to a mass reconnect.
+     */
+    private static final int MAX_CONTROL_ENDPOINT_COUNT = 3;
 
     private final Deque<MapChange> recentChanges = new ArrayDeque<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -125,11 +132,12 @@ public final class MapCache implements ClusterView {
 
     @Override
     public List<String> getFallbackEndpoints(long rotation) {
-        List<String> control = map.controlEndpoints;
-        // A lost player dials every endpoint at once, so each further one multiplies a mass reconnect.
-        return configuredFallbackEndpoints.isEmpty() && !control.isEmpty()
-                ? List.of(control.get(Math.floorMod(rotation, control.size())))
-                : configuredFallbackEndpoints;
+        if (!configuredFallbackEndpoints.isEmpty()) {
+            return configuredFallbackEndpoints;
+        }
+        List<String> controlEndpoints = new ArrayList<>(map.controlEndpoints);
+        Collections.rotate(controlEndpoints, (int) rotation);
+        return controlEndpoints.subList(0, Math.min(controlEndpoints.size(), MAX_CONTROL_ENDPOINT_COUNT));
     }
 
     @Override

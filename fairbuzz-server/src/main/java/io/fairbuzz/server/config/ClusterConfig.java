@@ -12,7 +12,7 @@ import java.util.List;
  * @param readOnlyShardIds restored shards, placed on the founders, which take no new rooms
  * @param firstShardId the lowest ID of a shard that this cluster creates; lower IDs predate a restore
  * @param rebuildDelay how long a node is down before its replicas are rebuilt elsewhere
- * @param fallbackUrls base URLs that end every endpoint list; empty selects those of the control members
+ * @param fallbackUrls base URLs that end every endpoint list; empty selects those of three control members
  * @param rebalancesPlayers whether connected players, and the leadership of slow nodes, are moved to even out the load
  */
 public record ClusterConfig(

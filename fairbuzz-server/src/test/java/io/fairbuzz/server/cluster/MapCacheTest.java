@@ -48,13 +48,15 @@ class MapCacheTest {
     }
 
     @Test
-    void fallbackEndpointsAreTheConfiguredUrlsOrElseOneControlMember() {
+    void fallbackEndpointsAreTheConfiguredUrlsOrElseThreeControlMembers() {
         MapCache cache = new MapCache(0, List.of());
         cache.acceptChanges(List.of(PlannerFixture.formCluster(5).map.toSnapshot()));
 
-        assertThat(List.of(0, 1, 2))
-                .flatMap(cache::getFallbackEndpoints)
-                .containsExactly("ws://n1/v1/play", "ws://n2/v1/play", "ws://n3/v1/play");
+        assertThat(List.of(-1, 0, 1))
+                .map(cache::getFallbackEndpoints)
+                .doesNotHaveDuplicates()
+                .allSatisfy(endpoints -> assertThat(endpoints)
+                        .containsExactlyInAnyOrder("ws://n1/v1/play", "ws://n2/v1/play", "ws://n3/v1/play"));
         assertThat(new MapCache(0, List.of("https://quiz.example")).getFallbackEndpoints(0))
                 .containsExactly("wss://quiz.example/v1/play");
     }
