@@ -59,6 +59,9 @@ export class ConnectionPool {
   /** A single endpoint may be a load balancer, behind which only a new attempt reaches another node. */
   #singleEndpointTimeoutMs = ATTEMPT_TIMEOUT_MS;
   #lastHandshakeMs = 0;
+  /** False until a handshake has been measured. */
+  #isFastLink = false;
+  #staggerEndMs = 0;
   #nextDialAtMs = -Infinity;
   #nextStandbyAtMs = -Infinity;
   #lastCheckAtMs = performance.now();
@@ -120,6 +123,7 @@ export class ConnectionPool {
     const healthyCount = this.#listHealthyConnections().length;
     if (healthyCount === 0 && !this.#isRecovering) {
       this.#isRecovering = true;
+      this.#staggerEndMs = Infinity;
       for (const { endpoint } of this.#connections) this.#endpoints.moveToEnd(endpoint);
     }
     this.#closeExpiredConnections();
@@ -182,7 +186,11 @@ export class ConnectionPool {
   /** @param {string} endpoint */
   #dialEndpoint(endpoint) {
     const jitter = (1 + Math.random()) / 2;
-    this.#nextDialAtMs = performance.now() + STAGGER_SPAN_MS / Math.max(1, this.#endpoints.size - 1);
+    this.#staggerEndMs = Math.min(this.#staggerEndMs, performance.now() + STAGGER_SPAN_MS);
+    // On a fast link, one attempt usually succeeds within the span. More would load the replicas during their election.
+    this.#nextDialAtMs = this.#isFastLink
+      ? this.#staggerEndMs
+      : performance.now() + STAGGER_SPAN_MS / Math.max(1, this.#endpoints.size - 1);
     this.#nextStandbyAtMs = performance.now() + STANDBY_INTERVAL_MS * jitter;
     this.#endpoints.recordDial(endpoint, jitter);
     this.#clearPings();
@@ -190,6 +198,7 @@ export class ConnectionPool {
     const connection = new Connection(endpoint, this.#getAttemptTimeoutMs(), this.#prober, {
       onOpen: () => {
         this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
+        this.#isFastLink = this.#lastHandshakeMs < SLOW_HANDSHAKE_MS;
         connection.send(this.#listener.createJoin());
       },
       onMessage: (message) => this.#handleMessage(connection, message),

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the WebSocket endpoints of a room's players. Thread-safe; each call is O(replica count). */
@@ -19,7 +20,10 @@ public final class EndpointSelector {
     private static final int MIN_ENDPOINT_COUNT = 3;
 
     /** A failed gateway's players spread over this many nodes. Each also costs streams, for players who merely reconnect. */
-    private static final int FALLBACK_NODE_COUNT = 8;
+    private static final int FALLBACK_NODE_COUNT = 32;
+
+    /** One room uses this many of those nodes. Each costs the primary a copy of the room's prompt and ruling. */
+    private static final int ROOM_FALLBACK_NODE_COUNT = 8;
 
     private final ClusterView cluster;
 
@@ -34,7 +38,11 @@ public final class EndpointSelector {
 
     /** Returns the endpoints for the {@code welcome} of a player who is connected to {@code connectedNodeId}. */
     public List<String> selectEndpoints(String roomId, String connectedNodeId) {
-        return addFallbacks(cluster.findMember(connectedNodeId), getReplicas(roomId), roomId.hashCode());
+        return addFallbacks(
+                cluster.findMember(connectedNodeId),
+                getReplicas(roomId),
+                roomId.hashCode(),
+                ThreadLocalRandom.current().nextInt());
     }
 
     /** Returns the endpoints of the room's {@code playerOrdinal}-th token, counted from 0. */
@@ -43,10 +51,10 @@ public final class EndpointSelector {
         List<Member> members = cluster.getAvailableMembers();
         if (playerOrdinal < COLOCATED_PLAYER_COUNT || members.size() < 2) {
             Member leader = replicas.isEmpty() ? null : cluster.findMember(replicas.getFirst());
-            return addFallbacks(leader, replicas, roomId.hashCode());
+            return addFallbacks(leader, replicas, roomId.hashCode(), playerOrdinal);
         }
         long chunkIndex = roomId.hashCode() + (playerOrdinal - COLOCATED_PLAYER_COUNT) / CHUNK_PLAYER_COUNT;
-        return addFallbacks(getCyclic(members, chunkIndex), replicas, chunkIndex);
+        return addFallbacks(getCyclic(members, chunkIndex), replicas, chunkIndex, playerOrdinal);
     }
 
     private List<String> getReplicas(String roomId) {
@@ -57,12 +65,13 @@ public final class EndpointSelector {
      * Appends a member on another machine, every replica, other members up to the minimum count, and the cluster's
      * fallback endpoints. Unavailable nodes appear only to reach that count, and then last.
      */
-    private List<String> addFallbacks(@Nullable Member gateway, List<String> replicas, long rotation) {
+    private List<String> addFallbacks(
+            @Nullable Member gateway, List<String> replicas, long rotation, long playerIndex) {
         Candidates candidates = new Candidates();
         candidates.addMember(gateway);
         if (gateway != null && gateway.isAvailable()) {
             candidates.addMember(
-                    selectFirstFallback(gateway, rotation + gateway.nodeId().hashCode()));
+                    selectFirstFallback(gateway, rotation + gateway.nodeId().hashCode(), playerIndex));
         }
         for (int index = 0; index < replicas.size(); index++) {
             candidates.addMember(cluster.findMember(getCyclic(replicas, rotation + index)));
@@ -72,10 +81,12 @@ public final class EndpointSelector {
         return candidates.getUrls(cluster.getFallbackEndpoints(rotation));
     }
 
-    private @Nullable Member selectFirstFallback(Member gateway, long seed) {
+    private @Nullable Member selectFirstFallback(Member gateway, long seed, long playerIndex) {
         List<Member> members = cluster.getAvailableMembers();
+        int roomOffset = new SplittableRandom(seed).nextInt(FALLBACK_NODE_COUNT);
+        int playerOffset = Math.floorMod(playerIndex, ROOM_FALLBACK_NODE_COUNT);
         int firstIndex = new SplittableRandom(gateway.nodeId().hashCode()).nextInt(1 << 30)
-                + new SplittableRandom(seed).nextInt(FALLBACK_NODE_COUNT);
+                + (roomOffset + playerOffset) % FALLBACK_NODE_COUNT;
         for (long offset = 0; offset < members.size(); offset++) {
             Member member = getCyclic(members, firstIndex + offset);
             if (!member.machine().equals(gateway.machine())) {

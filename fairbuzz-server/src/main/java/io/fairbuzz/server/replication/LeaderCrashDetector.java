@@ -4,12 +4,16 @@ import io.fairbuzz.server.transport.NodeTransport;
 import io.fairbuzz.server.transport.TransportException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Skips the election timeout when the leader's process is known to be gone: its connection broke, and its address then
  * refused a new one. A paused process does neither, because its kernel still answers. Thread-safe.
  */
 final class LeaderCrashDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderCrashDetector.class);
+
     private final RaftNode node;
     private final NodeTransport transport;
     private final Executor replicaExecutor;
@@ -50,6 +54,7 @@ final class LeaderCrashDetector {
         if (reason == TransportException.Reason.CONNECTION_REFUSED) {
             lastExpiredTerm = state.term();
             node.expireLeader();
+            LOG.info("groupId={} lost its leader: nodeId={} refuses connections", node.getGroupId(), leader);
         } else if (reason == TransportException.Reason.DISCONNECTED) {
             // The probe used a connection whose reset had not been read yet.
             handleLeaderDisconnect(leader);

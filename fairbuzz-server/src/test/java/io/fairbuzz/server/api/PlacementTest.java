@@ -6,6 +6,7 @@ import io.fairbuzz.core.model.RoomIds;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -54,6 +55,24 @@ class PlacementTest {
         assertThat(selector.selectEndpoints(ApiServer.ROOM_ID, "n6"))
                 .startsWith("ws://n6/v1/play")
                 .containsAll(createUrls(1, 2, 3));
+    }
+
+    @Test
+    void spreadsTheFallbacksOfOneRoomOverEightNodesAndOfOneGatewayOverThirtyTwo() {
+        IntStream.rangeClosed(9, 200).forEach(index -> cluster.putNode("n" + index, true));
+
+        assertThat(countFirstFallbacks(() -> ApiServer.ROOM_ID).values())
+                .hasSize(8)
+                .allMatch(count -> count < 700);
+        assertThat(countFirstFallbacks(() -> RoomIds.createRoomId(1, random)).values())
+                .hasSize(32)
+                .allMatch(count -> count < 250);
+    }
+
+    private Map<String, Long> countFirstFallbacks(Supplier<String> roomIds) {
+        return countValues(Stream.generate(roomIds)
+                .limit(4000)
+                .map(roomId -> selector.selectEndpoints(roomId, "n1").get(1)));
     }
 
     @Test
