@@ -76,9 +76,11 @@ final class PromptDelivery {
 
     void recordDisplay(long arrivedEarliest, long arrivedLatest) {
         displayed = true;
-        // While a prompt is delayed, the client may get and acknowledge it on a new connection.
         if (kind == Kind.SOLE && question.getFanOutDelayMicros(sentLatest) <= DelayFlags.MAX_PROMPT_TRANSIT_MICROS) {
             prober.controlPings.limitRoundTrip(arrivedLatest - sentEarliest);
+        } else if (kind != Kind.RESUMED && question.getFanOutDelayMicros(arrivedLatest) != Durations.UNKNOWN) {
+            // The client may have had the prompt earlier on another connection, but not before the fan-out.
+            prober.controlPings.limitRoundTrip(question.getFanOutDelayMicros(arrivedLatest));
         }
         acknowledgedAt = Math.min(acknowledgedAt, arrivedLatest);
         windowStartedAt = arrivedEarliest;

@@ -142,6 +142,23 @@ class UnderReportingTest {
                 .isGreaterThan(290);
     }
 
+    @Test
+    void fastDisplayLowersAStaleUsualRoundTripOfAPlayerWithTwoConnections() {
+        var connections = Stream.of(shard.gatewayA, shard.gatewayB)
+                .map(gateway -> shard.joinPlayer(gateway, "script"))
+                .toList();
+        connections.forEach(connection -> connection.pongDelayMillis = 150);
+        shard.advanceMillis(121_000);
+        connections.forEach(connection -> connection.pongDelayMillis = 15);
+        shard.openQuestion(1, 700);
+        shard.runAfter(184, () -> honest.sendAnswer(184));
+        shard.runAfter(295 + 15, () -> connections.getFirst().sendAnswer(148));
+        shard.advanceMillis(500);
+
+        assertThat(honest.ruling.summary().winner()).isEqualTo("script");
+        assertThat(honest.ruling.top().getFirst().flags()).containsExactly("unexplained_delay");
+    }
+
     private TestConnection prepareScript(Strategy strategy) {
         // The honest answer is sent last, to keep the question open, and so must not be disproved.
         honest.answersControlPings = false;
