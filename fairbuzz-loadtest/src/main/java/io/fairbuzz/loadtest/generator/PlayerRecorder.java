@@ -31,6 +31,9 @@ final class PlayerRecorder implements LinkObserver {
     /** The first connection attempt since the last welcome, or 0. */
     private long connectStartedAt;
 
+    /** How late the last {@code displayed} was written. */
+    private long displayedWriteLagMicros;
+
     /** {@code rulingListener} gets the round of each ruling when its first copy is read. */
     PlayerRecorder(PlayerRecord player, PlayerLoop loop, IntConsumer rulingListener) {
         this.player = player;
@@ -138,6 +141,7 @@ final class PlayerRecorder implements LinkObserver {
         recordStall(dueAt - delayMicros, delayMicros);
         switch (message) {
             case ClientMessage.Displayed displayed -> {
+                displayedWriteLagMicros = RunClock.getTimeMicros() - dueAt;
                 RoundRecord record = player.getOrCreateRound(displayed.question());
                 record.displayedLagUs =
                         RunClock.getTimeMicros() - record.displayedAt - getHoldMicros(displayed) - delayMicros;
@@ -154,12 +158,26 @@ final class PlayerRecorder implements LinkObserver {
      */
     @Override
     public boolean tryDeferWrite(ClientMessage message, Runnable write) {
+        if (player.honesty == Honesty.UNDER_REPORT) {
+            return false; // See getWriteDelayMicros.
+        }
         boolean deferred = message instanceof ClientMessage.Displayed
                 || (message instanceof ClientMessage.Pong && loop.getLocalLagMicros() > 0);
         if (deferred) {
             loop.getPollStrategy().deferWrite(write);
         }
         return deferred;
+    }
+
+    /**
+     * An under-reporting player's answer is as late as its {@code displayed}. A lag of the other frames alone would make
+     * that player an {@link Honesty#INFLATE_RTT} client, which no server can tell from a slow link.
+     */
+    @Override
+    public long getWriteDelayMicros(ClientMessage message) {
+        return player.honesty == Honesty.UNDER_REPORT && message instanceof ClientMessage.Answer
+                ? displayedWriteLagMicros
+                : 0;
     }
 
     @Override

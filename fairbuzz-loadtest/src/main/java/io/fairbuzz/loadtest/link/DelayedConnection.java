@@ -150,7 +150,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
             return;
         }
         socketOpen = true;
-        scheduler.scheduleAfter(drawSetupRoundTrip(), () -> {
+        scheduler.scheduleAt(scheduler.getTimeMicros() - measureBackdateMicros() + drawSetupRoundTrip(), () -> {
             if (socketOpen) {
                 downlinkDueMicros = Math.max(downlinkDueMicros, scheduler.getTimeMicros() + drawSetupRoundTrip());
                 scheduler.scheduleAt(downlinkDueMicros, session::onOpen);
@@ -224,7 +224,12 @@ public final class DelayedConnection implements Connection, Connection.Listener 
             joinDelayMicros += delayMicros;
         }
         scheduler.scheduleAt(sentMicros + delayMicros, () -> {
-            if (deferredMessage == null && link.observer().tryDeferWrite(message, () -> writeDeferredMessage(false))) {
+            long writeDelayMicros = link.observer().getWriteDelayMicros(message);
+            if (writeDelayMicros > 0) {
+                scheduler.scheduleAfter(
+                        writeDelayMicros, () -> writeMessage(message, delayMicros + writeDelayMicros, false));
+            } else if (deferredMessage == null
+                    && link.observer().tryDeferWrite(message, () -> writeDeferredMessage(false))) {
                 deferredMessage = message;
                 deferredDelayMicros = delayMicros;
             } else {

@@ -24,6 +24,11 @@ public interface LinkObserver {
         return false;
     }
 
+    /** Returns for how much longer {@code message}, which is due, stays on the uplink. */
+    default long getWriteDelayMicros(ClientMessage message) {
+        return 0;
+    }
+
     /** The end of the connection is about to reach the session. */
     default void onServerClose(int closeCode, String reason) {}
 

@@ -16,10 +16,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class LinkTest implements Connection, Connection.Listener {
+class LinkTest implements Connection, Connection.Listener, LinkObserver {
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final List<String> events = new ArrayList<>();
     private long nowMillis;
+    private long writeDelayMillis;
     private long oneWayMillis = 10;
     private final Scheduler scheduler = new EventLoopScheduler(channel.eventLoop(), () -> nowMillis * 1000);
 
@@ -68,6 +69,16 @@ class LinkTest implements Connection, Connection.Listener {
     }
 
     @Test
+    void observerCanDelayAWrite() {
+        DelayedConnection connection = openConnection();
+        writeDelayMillis = 30;
+        connection.sendMessage(new ClientMessage.Pass(1));
+        advanceMillis(100);
+
+        assertThat(events).containsExactly("60 open", "100 Pass[question=1]");
+    }
+
+    @Test
     void stalledProxyHoldsBothDirections() {
         DelayedConnection connection = openConnection();
         connection.sendMessage(new ClientMessage.Pass(1));
@@ -110,8 +121,8 @@ class LinkTest implements Connection, Connection.Listener {
 
     private DelayedConnection openConnection() {
         channel.freezeTime();
-        DelayedConnection connection =
-                new DelayedConnector((_, _) -> this, scheduler, _ -> oneWayMillis * 1000).openConnection("a", this);
+        DelayedConnection connection = new DelayedConnector((_, _) -> this, scheduler, _ -> oneWayMillis * 1000, this)
+                .openConnection("a", this);
         advanceMillis(20);
         connection.onOpen();
         advanceMillis(40);
@@ -124,6 +135,11 @@ class LinkTest implements Connection, Connection.Listener {
             channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
             channel.runScheduledPendingTasks();
         }
+    }
+
+    @Override
+    public long getWriteDelayMicros(ClientMessage message) {
+        return writeDelayMillis * 1000;
     }
 
     @Override
