@@ -81,6 +81,7 @@ final class WaitLimits {
         return cutoffMicros
                 + roster.settings.maxLinkDelayMicros()
                 + Timeouts.RECONNECT_BUDGET_MICROS
+                + 2 * Timeouts.getReconnectExtensionMicros(roster.settings.minAllowanceMicros())
                 - roster.monitor.reconnectClock.getElapsedMicros(since, now);
     }
 }

@@ -118,10 +118,14 @@ final class ShardFixture implements ReplicaEnvironment {
     }
 
     ShardFixture() {
+        this(new RoomSettings(1_000_000, 3_000_000));
+    }
+
+    ShardFixture(RoomSettings settings) {
         gatewayA = new TestGateway(1);
         gatewayB = new TestGateway(2);
         replica.startLeading(term);
-        submitRequest(new HostRequest.CreateRoom(ROOM, new RoomSettings(1_000_000, 3_000_000)));
+        submitRequest(new HostRequest.CreateRoom(ROOM, settings));
         advanceMillis(500);
     }
 
