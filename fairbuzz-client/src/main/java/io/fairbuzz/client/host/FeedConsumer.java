@@ -131,12 +131,11 @@ public final class FeedConsumer implements AutoCloseable {
      */
     @Deprecated
     public static FeedConsumer startEvents(HostClient client, Map<String, String> savedCursors, EventHandler handler) {
-        Map<String, String> cursors = new ConcurrentHashMap<>(savedCursors);
-        return new FeedConsumer(
-                client, cursors::get, handler, createEventReader(client, (partition, previousCursor, page) -> {
-                    handler.handleEvents(partition, page);
-                    cursors.put(partition, page.cursor());
-                }));
+        return startAtLeastOnce(
+                client,
+                savedCursors,
+                handler,
+                createEventReader(client, (partition, previousCursor, page) -> handler.handleEvents(partition, page)));
     }
 
     /**
@@ -146,12 +145,24 @@ public final class FeedConsumer implements AutoCloseable {
      */
     @Deprecated
     public static FeedConsumer start(HostClient client, Map<String, String> savedCursors, PageHandler handler) {
+        return startAtLeastOnce(
+                client,
+                savedCursors,
+                handler,
+                createRulingReader(client, (partition, previousCursor, page) -> handler.handlePage(partition, page)));
+    }
+
+    /** Keeps the cursors in memory, and advances one only after its handler has returned. */
+    private static FeedConsumer startAtLeastOnce(
+            HostClient client, Map<String, String> savedCursors, Handler handler, PageReader reader) {
         Map<String, String> cursors = new ConcurrentHashMap<>(savedCursors);
-        return new FeedConsumer(
-                client, cursors::get, handler, createRulingReader(client, (partition, previousCursor, page) -> {
-                    handler.handlePage(partition, page);
-                    cursors.put(partition, page.cursor());
-                }));
+        return new FeedConsumer(client, cursors::get, handler, (partition, cursor) -> {
+            Page page = reader.readPage(partition, cursor);
+            return new Page(page.cursor(), page.isEmpty(), previousCursor -> {
+                page.delivery().deliverPage(previousCursor);
+                cursors.put(partition, page.cursor());
+            });
+        });
     }
 
     /** Interrupts the handlers and waits for them. Leaves the client open. Must not be called from a handler. */

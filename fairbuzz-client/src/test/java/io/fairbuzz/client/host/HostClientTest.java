@@ -184,18 +184,7 @@ class HostClientTest {
     @ParameterizedTest
     @CsvSource({"false, 6", "true, 7"})
     void resumesAFeedAtTheSavedCursorAfterAnyThrowable(boolean isCommitted, int expectedQuestion) throws Exception {
-        client = new HostClient(startNodes(1, exchange -> {
-            String query = exchange.getRequestURI().getQuery();
-            if (query == null) {
-                sendJson(exchange, 200, new FeedPartitions(List.of("0")));
-                return;
-            }
-            int question = Integer.parseInt(query.replaceFirst(".*after=", "")) + 1;
-            sendJson(
-                    exchange,
-                    200,
-                    new FeedPage(List.of(new FeedEntry("r", question, null, "digest")), Integer.toString(question)));
-        }));
+        client = new HostClient(startNodes(1, HostClientTest::serveEndlessFeed));
         BlockingQueue<Integer> questions = new SynchronousQueue<>();
         AtomicInteger callCount = new AtomicInteger();
         Map<String, String> cursors = new ConcurrentHashMap<>(Map.of("0", "4"));
@@ -212,6 +201,23 @@ class HostClientTest {
         })) {
             assertThat(List.of(questions.take(), questions.take(), questions.take(), questions.take()))
                     .containsExactly(5, 6, expectedQuestion, expectedQuestion + 1);
+        }
+    }
+
+    @Test
+    @SuppressWarnings("deprecation")
+    void repeatsOnlyTheFailedPageWhenGivenInitialCursors() throws Exception {
+        client = new HostClient(startNodes(1, HostClientTest::serveEndlessFeed));
+        BlockingQueue<String> cursors = new SynchronousQueue<>();
+        AtomicInteger callCount = new AtomicInteger();
+        try (FeedConsumer unused = FeedConsumer.start(client, Map.of("0", "4"), (partition, page) -> {
+            cursors.put(page.cursor());
+            if (callCount.incrementAndGet() == 2) {
+                throw new AssertionError("injected");
+            }
+        })) {
+            assertThat(List.of(cursors.take(), cursors.take(), cursors.take(), cursors.take()))
+                    .containsExactly("5", "6", "6", "7");
         }
     }
 
@@ -292,6 +298,20 @@ class HostClientTest {
                                 "http://127.0.0.1:" + server.getAddress().getPort()))
                         .toList(),
                 "key");
+    }
+
+    /** Serves partition 0, whose page after cursor N is the ruling of question N + 1. */
+    private static void serveEndlessFeed(HttpExchange exchange) throws IOException {
+        String query = exchange.getRequestURI().getQuery();
+        if (query == null) {
+            sendJson(exchange, 200, new FeedPartitions(List.of("0")));
+            return;
+        }
+        int question = Integer.parseInt(query.replaceFirst(".*after=", "")) + 1;
+        sendJson(
+                exchange,
+                200,
+                new FeedPage(List.of(new FeedEntry("r", question, null, "digest")), Integer.toString(question)));
     }
 
     private static void sendProblem(HttpExchange exchange, int status) throws IOException {
