@@ -32,6 +32,6 @@ Only the chosen ones were built.
 | Adding `signing_keys` withdrew the key that had signed until then | Publish the derived key until `publish_stamp_key` is false. It trusts one more secret, of the same file | Remembering used keys in the data directory: added and rebuilt nodes would publish other sets |
 | With another `stamp_key` on one node, the slower player won verified | A starting node compares fingerprints with the seeds, and exits if most differ. `status` compares every field | Refusal by the control leader, which may be the wrong node itself |
 | A trailing comma left a revoked API key in use | Report a risk, and refuse each API key that the invalid file no longer contains, unless the file looks truncated | Refusing all keys: a half-written file would stop a show |
-| An expired certificate replaced a valid one | Refuse it on reload. Warn in the last fifth of the lifetime, at most 14 days | Refusing it at start, which also takes the replicas away. A fixed 14 days, which a 6-day certificate never leaves |
+| An expired certificate replaced a valid one | Refuse it on reload. Warn in the last fifth of the lifetime, at most 14 days. Log the cause too, since a verifying client cannot read the status | Refusing it at start, which also takes the replicas away. A fixed 14 days, which a 6-day certificate never leaves |
 
 A node whose seeds are mostly unreachable, or are only itself, still starts with a wrong `stamp_key`, and only `status` shows it.

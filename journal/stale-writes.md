@@ -23,6 +23,7 @@ The connection check alone is not enough, since the node can pause right after i
 ## Limits
 
 - Openings and judgements are not fenced. They have no inverse, and an opening is on the round's path. An abandoned opening can
-  therefore still succeed after its retry was refused with `previous_question_open`.
+  therefore still succeed after its retry was refused with `previous_question_open`. Judgements give the same winner in any
+  order, and a closed room refuses them.
 - The clients send no token with invitations. A delayed one grants nothing, but lists a removed player as `invited`.
 - Nothing is fenced until every node is upgraded.

@@ -92,6 +92,20 @@ class RoomCommandsTest implements PrimaryControl {
     }
 
     @Test
+    void aDelayedJudgementUndoesNoLaterOne() {
+        openQuestion(5, _ -> true);
+        ruleQuestion();
+        disqualifyPlayer("p1");
+        assertThat(disqualifyPlayer("p0").outcome().getWinnerId()).isEqualTo("p2");
+        disqualifyPlayer(null);
+        assertThat(disqualifyPlayer("p2").outcome()).isEqualTo(QuestionOutcome.VOID);
+        disqualifyPlayer("p0");
+        assertThat(readFeed(0, false).events())
+                .map(event -> event.outcome().getWinnerId())
+                .containsExactly("p0", "p0", "p2", null, null);
+    }
+
+    @Test
     void closingReleasesEverySeatAndMakesOutcomesFinal() {
         openQuestion(5, _ -> true);
         assertFailure(new HostRequest.CloseRoom(ROOM), HostReply.Reason.QUESTION_OPEN);
