@@ -51,7 +51,7 @@ public final class RosterMigrator implements AutoCloseable {
                 // The replicas of a restored shard have imported the same roster.
                 if (hosted.readOnly || hosted.archive.getRosterMigration().isFinished()) {
                     hosted.migrated = true;
-                } else if (!localNodeId.equals(hosted.findLeader())
+                } else if (!localNodeId.equals(hosted.environment.findLeader())
                         || client.sendRequest(shard, new HostRequest.MigrateRoster())
                                         .join()
                                 instanceof HostReply.Failure) {

@@ -34,7 +34,7 @@ public final class ShardHost implements AutoCloseable {
 
     private final Path directory;
     private final ClusterView cluster;
-    private final HostedReplica.Services services;
+    private final ReplicaServices services;
     private final Map<Integer, HostedReplica> replicas = new ConcurrentHashMap<>();
 
     /**
@@ -52,7 +52,7 @@ public final class ShardHost implements AutoCloseable {
             MeterRegistry registry) {
         this.directory = directory;
         this.cluster = cluster;
-        this.services = new HostedReplica.Services(
+        this.services = new ReplicaServices(
                 replication,
                 router,
                 new ShardMetrics(registry),

@@ -1,0 +1,143 @@
+package io.fairbuzz.server.shard;
+
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.primary.ReplicaEnvironment;
+import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.stream.GatewayPacket;
+import io.fairbuzz.core.stream.ReplicaPacket;
+import io.fairbuzz.core.timing.SilenceMonitor;
+import io.fairbuzz.server.replication.ReplicatedLog;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The clock, log, network and metrics of a {@link HostedReplica}'s {@link ShardReplica}. That replica's thread owns the mutable fields. */
+final class HostedEnvironment implements ReplicaEnvironment {
+    /** Pacing keeps recent entries off the third disk. With fewer seats, it saves too little CPU time to justify that. */
+    private static final int MIN_PACED_SEAT_COUNT = 1_000;
+
+    private final long clockId = new SecureRandom().nextLong();
+    private final int shard;
+    private final ReplicaServices services;
+    private final CompletableFuture<ReplicatedLog> startedLog;
+    private final LongSupplier seatCount;
+
+    /** When the primary appended each entry that it has not applied yet. */
+    private final Queue<Long> appendTimes = new ArrayDeque<>();
+
+    /** The term of {@link #appendTimes}. */
+    private long ledTerm;
+
+    /**
+     * When this replica appended the latest of its own entries that it has applied. Every entry that was committed by then
+     * precedes that one, so this proves what a ReadIndex at that time would.
+     */
+    private long currentAt = Long.MIN_VALUE;
+
+    HostedEnvironment(
+            int shard, ReplicaServices services, CompletableFuture<ReplicatedLog> startedLog, LongSupplier seatCount) {
+        this.shard = shard;
+        this.services = services;
+        this.startedLog = startedLog;
+        this.seatCount = seatCount;
+    }
+
+    void startLeading(long term) {
+        appendTimes.clear();
+        ledTerm = term;
+    }
+
+    /** Call after each entry has taken effect. */
+    void recordAppliedEntry(long term) {
+        Long appendedAt = appendTimes.poll();
+        if (appendedAt != null && term == ledTerm) {
+            currentAt = appendedAt;
+        }
+    }
+
+    long getCurrentAt() {
+        return currentAt;
+    }
+
+    @Override
+    public long readClock() {
+        return System.nanoTime() / 1000;
+    }
+
+    @Override
+    public void appendEntry(long term, byte[] entry) {
+        appendTimes.add(readClock());
+        if (seatCount.getAsLong() >= MIN_PACED_SEAT_COUNT) {
+            startedLog.join().appendPaced(term, entry);
+        } else {
+            startedLog.join().append(term, entry);
+        }
+    }
+
+    @Override
+    public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {
+        services.router().sendToGateway(nodeId, shard, gatewayId, packet);
+    }
+
+    @Override
+    public void sendToReplica(String nodeId, GatewayPacket packet) {
+        services.router().sendToReplica(nodeId, shard, 0, packet);
+    }
+
+    @Override
+    public long getClockId() {
+        return clockId;
+    }
+
+    @Override
+    public @Nullable String findLeader() {
+        // Must not wait for the start, which waits for this thread to load the snapshot.
+        ReplicatedLog log = startedLog.getNow(null);
+        return log == null ? null : log.getLeader();
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        return services.protocolVersion().getAsInt();
+    }
+
+    @Override
+    public double getSeatBudgetUsage() {
+        return services.seatBudgetUsage().getAsDouble();
+    }
+
+    @Override
+    public boolean isAcceptingPlayers() {
+        return services.acceptingPlayers().getAsBoolean();
+    }
+
+    @Override
+    public SilenceMonitor findSilenceMonitor() {
+        return services.router().getSilenceMonitor();
+    }
+
+    @Override
+    public List<String> listOtherReplicas() {
+        return services.router().listOtherReplicas(shard);
+    }
+
+    @Override
+    public void observeRuling(CloseEvidence evidence, long waitMicros) {
+        services.metrics().recordRuling(evidence, waitMicros, readClock() - appendTimes.element());
+    }
+
+    @Override
+    public void observeVerdict(@Nullable RefusalReason refusal) {
+        services.metrics().recordVerdict(refusal);
+    }
+
+    @Override
+    public void observeLateWinner() {
+        services.metrics().recordLateWinner();
+    }
+}

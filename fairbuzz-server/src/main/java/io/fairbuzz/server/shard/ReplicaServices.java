@@ -1,0 +1,17 @@
+package io.fairbuzz.server.shard;
+
+import io.fairbuzz.server.replication.ReplicationService;
+import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+
+/** What all replicas of a node share. */
+record ReplicaServices(
+        ReplicationService replication,
+        StreamRouter router,
+        ShardMetrics metrics,
+        BooleanSupplier acceptingPlayers,
+        IntSupplier protocolVersion,
+        DoubleSupplier seatBudgetUsage,
+        LongSupplier openQuestionLimitBytes) {}
