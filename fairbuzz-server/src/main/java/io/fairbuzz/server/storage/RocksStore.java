@@ -1,13 +1,10 @@
 package io.fairbuzz.server.storage;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fairbuzz.core.archive.KeyRange;
 import io.fairbuzz.core.archive.KeyValueStore;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.server.FatalError;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -15,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,18 +22,8 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.CompressionType;
-import org.rocksdb.DBOptions;
-import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Options;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -46,58 +32,21 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
-import org.rocksdb.WriteOptions;
 
 /**
  * A replica's working copy of its archive. It has no write-ahead log and is never reopened: each start rebuilds it from
  * the hard links of a checkpoint, and the Raft log repeats the later writes. A disk error halts the process.
  */
 public final class RocksStore implements KeyValueStore, AutoCloseable {
-    private static final long MEBIBYTE = 1024 * 1024;
-
     static {
-        try {
-            // Unlinks the extracted library once it is mapped. By default, each killed process leaves its copy behind.
-            Path directory = Files.createTempDirectory("fairbuzz-rocksdb");
-            NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
-            RocksDB.loadLibrary();
-            Directories.deleteRecursively(directory);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        RocksDatabases.loadLibrary();
     }
 
-    // Shared by all stores of the process, and never closed.
-    private static final Cache BLOCK_CACHE = new LRUCache(32 * MEBIBYTE, 2);
-    private static final WriteOptions WITHOUT_LOG = new WriteOptions().setDisableWAL(true);
     /** In {@link #deferredWrites}, by identity. */
     private static final byte[] DELETED = new byte[0];
 
     /** Ranges with less data between them are compacted together, because they probably share a file. */
-    private static final long MIN_COMPACTION_GAP_BYTES = 64 * MEBIBYTE;
-
-    private static final Options OPTIONS = new Options(createDatabaseOptions(), new ColumnFamilyOptions())
-            .setCreateIfMissing(true)
-            .setParanoidChecks(true)
-            .setAvoidFlushDuringShutdown(true)
-            .setSkipStatsUpdateOnDbOpen(true)
-            .setMaxOpenFiles(128)
-            .setStatsDumpPeriodSec(0)
-            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-            .setWriteBufferSize(16 * MEBIBYTE)
-            // Each snapshot flushes about 5 MB. With the default of 256 MB, every fourth one rewrote the base level.
-            .setLevel0FileNumCompactionTrigger(8)
-            .setMaxBytesForLevelBase(48 * MEBIBYTE)
-            .setTargetFileSizeBase(8 * MEBIBYTE)
-            .setTargetFileSizeMultiplier(2)
-            // Spreads a table file's writeback, behind which the Raft log's fsyncs would wait.
-            .setBytesPerSync(MEBIBYTE)
-            .setAllowFAllocate(false)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
-            .setTableFormatConfig(new BlockBasedTableConfig()
-                    .setBlockCache(BLOCK_CACHE)
-                    .setBlockSize(16 * 1024)
-                    .setFilterPolicy(new BloomFilter(10)));
+    private static final long MIN_COMPACTION_GAP_BYTES = 64 * 1024 * 1024;
 
     private interface Operation<T extends @Nullable Object> {
         T run() throws RocksDBException, IOException;
@@ -185,7 +134,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     /** Creates an empty store in {@code directory}, whose contents are discarded. */
     public RocksStore(Path directory) throws IOException {
         this.directory = directory;
-        this.database = createDatabase(directory, List.of());
+        this.database = RocksDatabases.createDatabase(directory, List.of());
     }
 
     /** Replaces the contents with a checkpoint, which is left unchanged. */
@@ -197,7 +146,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
             openViews.forEach(View::close);
             database.close();
             deferredWrites.clear();
-            database = createDatabase(directory, checkpointFiles);
+            database = RocksDatabases.createDatabase(directory, checkpointFiles);
         } finally {
             lifecycleLock.writeLock().unlock();
         }
@@ -279,9 +228,9 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     private void writeToDatabase(byte[] key, byte[] value) {
         runOperation(() -> {
             if (value == DELETED) {
-                database.delete(WITHOUT_LOG, key);
+                database.delete(RocksDatabases.WITHOUT_LOG, key);
             } else {
-                database.put(WITHOUT_LOG, key, value);
+                database.put(RocksDatabases.WITHOUT_LOG, key, value);
             }
             return true;
         });
@@ -325,7 +274,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
     public void deleteRange(KeyRange range) {
         // Range tombstones would slow every read until they are compacted.
         iterateRange(range, ReadOptions::new, iterator -> {
-            database.delete(WITHOUT_LOG, iterator.key());
+            database.delete(RocksDatabases.WITHOUT_LOG, iterator.key());
             return true;
         });
     }
@@ -405,14 +354,6 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
         });
     }
 
-    /** Each change starts a new manifest. An old one would keep the first and last keys of erased files, which may hold player IDs. */
-    private static DBOptions createDatabaseOptions() {
-        Properties properties = new Properties();
-        properties.setProperty("max_manifest_file_size", "1");
-        properties.setProperty("max_manifest_space_amp_pct", "0");
-        return requireNonNull(DBOptions.getDBOptionsFromProps(properties));
-    }
-
     private <T extends @Nullable Object> T runOperation(Operation<T> operation) {
         lifecycleLock.readLock().lock();
         try {
@@ -425,27 +366,6 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
             throw new IllegalStateException(exception);
         } finally {
             lifecycleLock.readLock().unlock();
-        }
-    }
-
-    private static RocksDB createDatabase(Path directory, List<Path> checkpointFiles) throws IOException {
-        Directories.deleteRecursively(directory);
-        Files.createDirectories(directory);
-        for (Path file : checkpointFiles) {
-            Path target = directory.resolve(file.getFileName());
-            if (file.toString().endsWith(".sst")) {
-                Files.createLink(target, file);
-            } else {
-                Files.copy(file, target);
-            }
-        }
-        if (!checkpointFiles.isEmpty() && !Files.exists(directory.resolve("CURRENT"))) {
-            throw new IOException("the checkpoint " + checkpointFiles + " lacks the file CURRENT");
-        }
-        try {
-            return RocksDB.open(OPTIONS, directory.toString());
-        } catch (RocksDBException exception) {
-            throw new IOException("cannot open the store in " + directory + ": " + exception.getMessage(), exception);
         }
     }
 }
