@@ -1,5 +1,6 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.core.timing.LeakyBucket;
 import io.fairbuzz.server.auth.PlayerIdentity;
 import java.util.HashMap;
 import java.util.List;
@@ -50,7 +51,8 @@ public final class PlayerMover {
                 return false;
             }
             remainingCount--;
-            nextMoveMicros = Math.max(nextMoveMicros, nowMicros - MAX_CATCH_UP_MICROS) + intervalMicros;
+            nextMoveMicros =
+                    LeakyBucket.computeEmptyTime(nextMoveMicros, intervalMicros, nowMicros - MAX_CATCH_UP_MICROS);
             return true;
         }
     }
