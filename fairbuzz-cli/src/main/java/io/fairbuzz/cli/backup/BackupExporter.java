@@ -4,7 +4,7 @@ import io.fairbuzz.cli.cluster.AdminClient;
 import io.fairbuzz.client.host.HostApiException;
 import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.archive.StoredValue;
-import io.fairbuzz.core.host.RestoreGate;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.files.DurableFiles;
@@ -53,7 +53,7 @@ final class BackupExporter {
             throw new IOException("the cluster has no shards yet");
         }
         // While a node of release 0.2.0 is a member, the backup has the format which that release restores.
-        boolean usesCheckpoints = status.protocolVersion() >= RestoreGate.PROTOCOL_VERSION;
+        boolean usesCheckpoints = status.protocolVersion() >= NodeProtocol.VERSION_3;
         BackupFile.Index index = new BackupFile.Index(
                 usesCheckpoints ? BackupFile.FORMAT_VERSION : 1,
                 new TreeMap<>(),

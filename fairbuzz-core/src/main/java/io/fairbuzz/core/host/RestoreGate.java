@@ -1,5 +1,6 @@
 package io.fairbuzz.core.host;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import org.jspecify.annotations.Nullable;
@@ -9,16 +10,13 @@ import org.jspecify.annotations.Nullable;
  * Each refusal either invites a retry or rests on state that never changes again, so it needs no confirmed leader.
  */
 public final class RestoreGate {
-    /** Introduced checkpoints and recorded restores. */
-    public static final int PROTOCOL_VERSION = 3;
-
     private RestoreGate() {}
 
     /** Returns null if the shard serves {@code request}. {@code protocolVersion} is the cluster's, as far as this node knows. */
     public static HostReply.@Nullable Reason findRefusal(
             ShardState state, boolean restored, HostRequest request, int protocolVersion) {
         boolean isImport = request instanceof HostRequest.ImportPage;
-        if (protocolVersion < PROTOCOL_VERSION && (isImport || request instanceof HostRequest.MigrateRoster)) {
+        if (protocolVersion < NodeProtocol.VERSION_3 && (isImport || request instanceof HostRequest.MigrateRoster)) {
             return HostReply.Reason.UNAVAILABLE;
         }
         if (!restored) {
@@ -30,7 +28,7 @@ public final class RestoreGate {
             return null;
         }
         boolean isQuery = !HostQueries.needsPrimary(request);
-        if (protocolVersion < PROTOCOL_VERSION) {
+        if (protocolVersion < NodeProtocol.VERSION_3) {
             return isQuery || request instanceof HostRequest.DeleteRoom ? null : HostReply.Reason.READ_ONLY;
         }
         return switch (state.getArchive().getRestore().readProgress().phase()) {

@@ -8,6 +8,7 @@ import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.QuestionSettings;
@@ -19,12 +20,9 @@ import org.jspecify.annotations.Nullable;
  * One decision in a shard's log. Tags and field order are part of the stored format.
  */
 public sealed interface LogRecord extends Encodable {
-    /** The protocol version that every supported release reads. */
-    int BASE_PROTOCOL_VERSION = 2;
-
     /** Returns the protocol version that a replica needs for this record. A record of a later version must override it. */
     default int getProtocolVersion() {
-        return BASE_PROTOCOL_VERSION;
+        return NodeProtocol.VERSION_2;
     }
 
     /**
@@ -71,7 +69,7 @@ public sealed interface LogRecord extends Encodable {
     record BindAnswer(String roomId, int question, String playerId, JudgedAnswer judged) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return judged.evidence().hasPromptDelay() ? 3 : BASE_PROTOCOL_VERSION;
+            return judged.evidence().hasPromptDelay() ? NodeProtocol.VERSION_3 : NodeProtocol.VERSION_2;
         }
 
         @Override
@@ -117,7 +115,7 @@ public sealed interface LogRecord extends Encodable {
             implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return evidence.hasCollectionLimit() ? 3 : BASE_PROTOCOL_VERSION;
+            return evidence.hasCollectionLimit() ? NodeProtocol.VERSION_3 : NodeProtocol.VERSION_2;
         }
 
         static Ruling read(BinaryReader reader, int format) {
@@ -171,7 +169,7 @@ public sealed interface LogRecord extends Encodable {
     record MarkServedTime(String roomId, int question, long servedMicros) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return 3;
+            return NodeProtocol.VERSION_3;
         }
 
         @Override
@@ -272,7 +270,7 @@ public sealed interface LogRecord extends Encodable {
     record ImportPage(RestorePage page) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return 3;
+            return NodeProtocol.VERSION_3;
         }
 
         @Override
@@ -283,11 +281,9 @@ public sealed interface LogRecord extends Encodable {
 
     /** The primary's next page of the {@link io.fairbuzz.core.archive.RosterMigration}. */
     record MigrateRoster(List<StoredValue> page) implements LogRecord {
-        public static final int PROTOCOL_VERSION = 3;
-
         @Override
         public int getProtocolVersion() {
-            return PROTOCOL_VERSION;
+            return NodeProtocol.VERSION_3;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.primary;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.stream.GatewayPacket;
@@ -109,7 +110,7 @@ final class AgeExchange {
     }
 
     private boolean canQuery() {
-        return environment.getProtocolVersion() >= GatewayPacket.AgeQuery.PROTOCOL_VERSION
+        return environment.getProtocolVersion() >= NodeProtocol.VERSION_3
                 && !environment.listOtherReplicas().isEmpty();
     }
 

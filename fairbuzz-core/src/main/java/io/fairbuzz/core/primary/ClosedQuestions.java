@@ -2,6 +2,7 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LateWinners;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Ranking;
@@ -65,7 +66,7 @@ final class ClosedQuestions {
                         0,
                         false,
                         header.evidence().failover(),
-                        environment.getProtocolVersion() >= 3 ? 0 : Durations.UNKNOWN,
+                        environment.getProtocolVersion() >= NodeProtocol.VERSION_3 ? 0 : Durations.UNKNOWN,
                         false);
         JudgedAnswer judged = new JudgedAnswer(message.answer(), refusal, evidence);
         pipeline.proposeRecord(new LogRecord.BindAnswer(roomId, message.question(), playerId, judged), effective -> {

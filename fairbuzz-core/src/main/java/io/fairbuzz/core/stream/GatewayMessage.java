@@ -31,9 +31,7 @@ public sealed interface GatewayMessage extends Encodable {
             long connectionAgeMicros,
             long openedEarliest)
             implements GatewayMessage {
-        /** The first version that has {@code connectionAgeMicros} and {@code openedEarliest}. */
-        public static final int AGE_PROTOCOL_VERSION = 3;
-
+        /** The last two parameters are unknown before protocol version 3. */
         static Join read(BinaryReader reader, long connectionAgeMicros, long openedEarliest) {
             return new Join(
                     reader.readInt(),
@@ -139,10 +137,8 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
-    /** Precedes the {@link Detach} of a client that has ended or moved its session. {@code allowanceMicros} is that of its deadlines. */
+    /** Precedes the {@link Detach} of a client that has ended or moved its session. {@code allowanceMicros} is that of its deadlines. Needs protocol version 3. */
     record ReportPlannedClose(int handle, long allowanceMicros, boolean moved) implements GatewayMessage {
-        public static final int PROTOCOL_VERSION = 3;
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(21)

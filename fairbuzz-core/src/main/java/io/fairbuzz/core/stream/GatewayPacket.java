@@ -13,7 +13,6 @@ import java.util.List;
  * A gap ends the stream; the gateway then opens a new epoch and replays its state.
  */
 public sealed interface GatewayPacket extends Encodable {
-
     /**
      * Asks a replica whether it is the primary.
      */
@@ -63,10 +62,8 @@ public sealed interface GatewayPacket extends Encodable {
         }
     }
 
-    /** Asks another replica for the ages of the open questions. {@code reading} is of the sender's clock {@code clockId}. */
+    /** Asks another replica for the ages of the open questions. {@code reading} is of the sender's clock {@code clockId}. Needs protocol version 3. */
     record AgeQuery(long clockId, long reading) implements GatewayPacket {
-        public static final int PROTOCOL_VERSION = 3;
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(4).writeNumber(clockId).writeNumber(reading);

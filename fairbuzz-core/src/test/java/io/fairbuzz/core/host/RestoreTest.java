@@ -9,6 +9,7 @@ import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply.Reason;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
@@ -150,7 +151,7 @@ class RestoreTest {
     }
 
     private Reason findRefusal(HostRequest request) {
-        return RestoreGate.findRefusal(restored, true, request, RestoreGate.PROTOCOL_VERSION);
+        return RestoreGate.findRefusal(restored, true, request, NodeProtocol.VERSION_3);
     }
 
     private boolean mayLackJudgements(String roomId) {

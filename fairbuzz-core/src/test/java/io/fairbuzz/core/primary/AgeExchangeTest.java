@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.QuestionSettings;
@@ -22,7 +23,7 @@ class AgeExchangeTest {
     private static final QuestionSettings SETTINGS = new QuestionSettings("1", 600_000, 0, null, null, List.of(), "00");
 
     private long trueTime;
-    private int protocolVersion = GatewayPacket.AgeQuery.PROTOCOL_VERSION;
+    private int protocolVersion = NodeProtocol.VERSION_3;
     private final Replica survivor = new Replica(1);
     private Replica restarted = new Replica(2);
 

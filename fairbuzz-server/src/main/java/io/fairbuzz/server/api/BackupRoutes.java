@@ -5,9 +5,9 @@ import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.MalformedDataException;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.core.host.RestoreGate;
 import io.fairbuzz.protocol.cluster.BackupCheckpoint;
 import io.fairbuzz.protocol.cluster.ImportProgress;
 import io.fairbuzz.server.auth.Access;
@@ -59,7 +59,7 @@ final class BackupRoutes {
             throw ApiException.createFieldError("after", "the last key of the previous page, in hex", afterKey);
         }
         long checkpointId = request.getQueryInteger("checkpoint_id", -1, 0, HostReply.CheckpointCreated.MAX_ID);
-        if (checkpointId < 0 && cluster.getProtocolVersion() >= RestoreGate.PROTOCOL_VERSION) {
+        if (checkpointId < 0 && cluster.getProtocolVersion() >= NodeProtocol.VERSION_3) {
             throw new ApiException(ErrorCode.INVALID_FIELD, "checkpoint_id is required" + COMMAND_ADVICE);
         }
         CompletableFuture<HostReply> page = checkpointId < 0
@@ -126,7 +126,7 @@ final class BackupRoutes {
     }
 
     private void requireUpgradedCluster() {
-        if (cluster.getProtocolVersion() < RestoreGate.PROTOCOL_VERSION) {
+        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_3) {
             throw new ApiException(ErrorCode.UNAVAILABLE, "this request requires release 0.3.0 or later on every node");
         }
     }

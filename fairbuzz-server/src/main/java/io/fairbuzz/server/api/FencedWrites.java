@@ -1,5 +1,6 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.host.FencingTokenResponse;
 import io.fairbuzz.server.cluster.ClusterView;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 record FencedWrites(ClusterView cluster, Supplier<CompletableFuture<FencingToken>> tokenSource) {
     private static final String PARAMETER = "fencing_token";
     private static final Pattern TOKEN_FORMAT = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
-    private static final int MIN_PROTOCOL_VERSION = 3;
     private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     @FunctionalInterface
@@ -67,7 +67,7 @@ record FencedWrites(ClusterView cluster, Supplier<CompletableFuture<FencingToken
     }
 
     private boolean isSupported() {
-        return cluster.getProtocolVersion() >= MIN_PROTOCOL_VERSION;
+        return cluster.getProtocolVersion() >= NodeProtocol.VERSION_3;
     }
 
     private static @Nullable FencingToken parseToken(@Nullable String text) {

@@ -4,9 +4,9 @@ import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.StoredValue;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.core.host.RestoreGate;
 import io.fairbuzz.server.cluster.ClusterView;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,7 @@ final class RestoredShards {
     }
 
     private List<Integer> listShardIds() {
-        return cluster.getProtocolVersion() < RestoreGate.PROTOCOL_VERSION
+        return cluster.getProtocolVersion() < NodeProtocol.VERSION_3
                 ? List.of()
                 : cluster.getShardIds().stream().takeWhile(cluster::isReadOnly).toList();
     }

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
@@ -194,7 +195,7 @@ public final class ControlClient implements ClusterAdmin {
     public CompletableFuture<String> placeRoom(int expectedPlayerCount) {
         ClusterMap map = cache.getMap();
         return sendRequest(
-                        map.protocolVersion >= MapPlanner.LOAD_BALANCING_PROTOCOL_VERSION ? leader : null,
+                        map.protocolVersion >= NodeProtocol.VERSION_3 ? leader : null,
                         MessageType.ROOM_PLACEMENT,
                         new PlacementRequest(expectedPlayerCount, map.nextShardId, takeRoomUpdates()),
                         PlacementRequest.Reply.class)

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.config.ClusterConfig;
 import java.util.HashMap;
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class MapPlanner {
     /** Shards are added and rebalanced only this long after the last member change, so that a batch counts as one. */
     static final long SETTLE_MILLIS = 3000;
-
-    static final int LOAD_BALANCING_PROTOCOL_VERSION = 3;
 
     final HeartbeatTable heartbeats = new HeartbeatTable();
     final ShardLoadPredictor rooms = new ShardLoadPredictor(heartbeats);
@@ -113,7 +112,7 @@ final class MapPlanner {
 
     private void balanceLoad(ClusterMap base, MapEditor map) {
         rooms.refreshLoads(base);
-        if (config.rebalancesPlayers() && map.protocolVersion >= LOAD_BALANCING_PROTOCOL_VERSION) {
+        if (config.rebalancesPlayers() && map.protocolVersion >= NodeProtocol.VERSION_3) {
             slowNodes.updateLevels(map);
             players.planDueMoves(base);
         } else {

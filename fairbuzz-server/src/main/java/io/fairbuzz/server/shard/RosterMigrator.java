@@ -1,8 +1,8 @@
 package io.fairbuzz.server.shard;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.server.cluster.ClusterView;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -43,7 +43,7 @@ public final class RosterMigrator implements AutoCloseable {
 
     private void pollReplica(int shard) {
         HostedReplica hosted = host.findReplica(shard);
-        if (hosted == null || cluster.getProtocolVersion() < LogRecord.MigrateRoster.PROTOCOL_VERSION) {
+        if (hosted == null || cluster.getProtocolVersion() < NodeProtocol.VERSION_3) {
             return;
         }
         try {

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.transport;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import java.util.OptionalInt;
 
 /**
@@ -8,7 +9,8 @@ import java.util.OptionalInt;
  */
 public record ProtocolVersions(int min, int max) {
     /** Release 0.N.0 introduced version N. Version 1 has neither negotiation nor cluster IDs. */
-    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(2, 3);
+    public static final ProtocolVersions SUPPORTED =
+            new ProtocolVersions(NodeProtocol.VERSION_2, NodeProtocol.VERSION_3);
 
     /** Returns the highest version in both ranges. */
     OptionalInt negotiateVersion(ProtocolVersions other) {

@@ -1,0 +1,12 @@
+package io.fairbuzz.core.codec;
+
+/** The versions of all that one node reads from another: messages, log records and snapshots. */
+public final class NodeProtocol {
+    /** Of release 0.2.0. Every supported release reads it. */
+    public static final int VERSION_2 = 2;
+
+    /** Of release 0.3.0. What it introduced may be written only once every reader has at least this version. */
+    public static final int VERSION_3 = 3;
+
+    private NodeProtocol() {}
+}
