@@ -63,14 +63,14 @@ export class SeatStore {
 }
 
 /**
- * Returns whether this browser has been welcomed as the player of `token`.
+ * Returns false if the storage shows that this browser has not been welcomed as the player of `token`.
  * @param {string} token
  */
-export function hasStoredSeat(token) {
+export function mayHaveSeat(token) {
   try {
     const payload = atob(token.split('.')[1].replace(/-/g, '+').replace(/_/g, '/'));
     const claims = JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (byte) => byte.charCodeAt(0))));
-    return Boolean(readRecord(formatKey(claims.room_id, claims.sub)));
+    return readRecord(formatKey(claims.room_id, claims.sub)) !== null;
   } catch {
     return false; // The server reports a malformed token.
   }

@@ -2,7 +2,7 @@ import { ConnectionPool } from './connection-pool.js';
 import { Outbox } from './outbox.js';
 import { Round } from './round.js';
 import { updateSummary } from './round-summary.js';
-import { hasStoredSeat, SeatStore } from './seat-store.js';
+import { mayHaveSeat, SeatStore } from './seat-store.js';
 /** @import { ConnectionState, FinalState, StandbyMode } from './connection-pool.js' */
 /** @import { EndpointList } from './endpoint-list.js' */
 /** @import { PassEvent } from './round.js' */
@@ -68,7 +68,7 @@ export class Session {
         onMessage: (message) => this.#handleMessage(message),
         onStateChange: (state) => this.#handleStateChange(state),
       },
-      hasStoredSeat(getToken()),
+      mayHaveSeat(getToken()),
     );
   }
 

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { joinRoom } from '../../sdk/index.js';
 import { FakeBrowser } from './fake-browser.js';
 
 for (const { condition, elapsedUs, stepMs, expectedUs } of [
@@ -84,6 +85,15 @@ test('adds elapsed_us when localStorage is unavailable', (context) => {
   browser.advanceTime(200);
   player.answer(browser.createInputEvent());
   assert.equal(events.answer[0].reaction_us, 900_000);
+});
+
+test('a page without localStorage may be a reload, and dials every endpoint within 1 s', (context) => {
+  const browser = new FakeBrowser(context);
+  Reflect.deleteProperty(globalThis, 'localStorage');
+  const token = `header.${btoa(JSON.stringify({ room_id: 'r0-a', sub: 'ada' }))}.signature`;
+  joinRoom({ token, endpoints: ['ws://n1.test/v1/play', 'ws://n2.test/v1/play'] });
+  browser.advanceTime(1000);
+  assert.equal(browser.sockets.length, 2);
 });
 
 test('deletes only its own expired storage records', (context) => {

@@ -57,7 +57,7 @@ public final class SimulatedRoom {
                 .toList();
         SimulatedPlayer player = new SimulatedPlayer(profile, cluster.players(), questionsByNumber);
         Connector link = new DelayedConnector(transport, cluster.players(), _ -> profile.rttMs() * 1000L / 2, player);
-        cluster.players().joinRoom(grant.token(), endpoints, player, link);
+        cluster.players().joinRoomFirstTime(grant.token(), endpoints, player, link);
         profiles.add(profile);
         players.add(player);
     }

@@ -85,7 +85,7 @@ final class UnderReportingCommand implements Callable<Integer> {
             SplittableRandom jitterRandom = random.split();
             LinkDelay delay = _ -> (kind.rttMillis() * 1000 + jitterRandom.nextLong(kind.jitterMillis() * 1000)) / 2;
             ModifiedClient client = new ModifiedClient(kind.strategy(), players, random.split());
-            players.joinRoom(
+            players.joinRoomFirstTime(
                     grant.token(),
                     grant.endpoints(),
                     client,

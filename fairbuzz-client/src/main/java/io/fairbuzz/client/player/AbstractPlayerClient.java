@@ -23,17 +23,23 @@ public abstract class AbstractPlayerClient implements Scheduler, Executor, AutoC
     public final PlayerSession joinRoom(
             String token, List<String> endpoints, PlayerListener listener, Connector sessionConnector) {
         PlayerSession session = createSession(token, endpoints, listener, sessionConnector);
-        execute(session::start);
+        execute(session::startRejoin);
         return session;
     }
 
     /**
-     * Starts a new session of a player who may still have a seat, as after a restart of the app. Unlike {@code joinRoom},
-     * it does not wait 4 s for a silent first endpoint.
+     * Like {@code joinRoom}, for a player who certainly has no seat yet. It dials the first endpoint alone for 4 s, which saves
+     * the nodes handshakes when many players join at once. A seated player could miss a question in that time.
      */
-    public final PlayerSession rejoinRoom(String token, List<String> endpoints, PlayerListener listener) {
-        PlayerSession session = createSession(token, endpoints, listener, getConnector());
-        execute(session::startRejoin);
+    public final PlayerSession joinRoomFirstTime(String token, List<String> endpoints, PlayerListener listener) {
+        return joinRoomFirstTime(token, endpoints, listener, getConnector());
+    }
+
+    /** Like the other overload, on {@code sessionConnector}. */
+    public final PlayerSession joinRoomFirstTime(
+            String token, List<String> endpoints, PlayerListener listener, Connector sessionConnector) {
+        PlayerSession session = createSession(token, endpoints, listener, sessionConnector);
+        execute(session::start);
         return session;
     }
 
