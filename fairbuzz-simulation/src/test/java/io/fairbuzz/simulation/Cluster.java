@@ -1,7 +1,9 @@
 package io.fairbuzz.simulation;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** 3 to 6 nodes with 1 or 2 shards of 3 or 5 replicas. Membership is fixed. */
 final class Cluster {
@@ -22,6 +24,10 @@ final class Cluster {
     final List<Node> nodes = new ArrayList<>();
     final List<List<Node>> membersByShard = new ArrayList<>();
     final List<DoubtRecorder> doubtRecorders = new ArrayList<>();
+
+    /** When a replica read the join of a new connection. */
+    final Map<String, List<Long>> joinTimesByPlayer = new HashMap<>();
+
     TriggerListener triggerListener = (_, _, _) -> {};
 
     Cluster(Simulator simulator) {

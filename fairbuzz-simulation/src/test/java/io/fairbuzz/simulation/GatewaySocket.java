@@ -10,6 +10,7 @@ import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.timing.PendingHandshakes;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
@@ -25,9 +26,10 @@ final class GatewaySocket implements PlayerConnection {
 
     final GatewayLoop loop;
 
-    /** Each element takes the earliest possible time of its arrival. */
     private final DoubtRecorder doubts;
+    private final PendingHandshakes handshakes;
 
+    /** Each element takes the earliest possible time of its arrival. */
     private final Queue<LongConsumer> unreadFrames = new ArrayDeque<>();
 
     private PlayerSession session;
@@ -39,7 +41,13 @@ final class GatewaySocket implements PlayerConnection {
         this.loop = loop;
         this.client = client;
         doubts = new DoubtRecorder(client);
+        handshakes = loop.process.silenceMonitor.getHandshakes();
         loop.process.sockets.add(this);
+    }
+
+    /** A process learns of a connection only at the end of the TCP handshake. */
+    void receiveConnection() {
+        enqueueFrame(_ -> handshakes.recordAcceptance(this, loop.thread.readClock()));
     }
 
     void receiveUpgrade() {
@@ -65,6 +73,7 @@ final class GatewaySocket implements PlayerConnection {
         doubts.recordClose();
         enqueueFrame(_ -> {
             loop.process.sockets.remove(this);
+            handshakes.recordClose(this, loop.thread.readClock());
             if (session != null
                     && (closeCode == CloseCodes.GOING_AWAY
                             || (closeCode == CloseCodes.SURPLUS && moveSentAt != Simulator.NEVER))) {
@@ -194,8 +203,10 @@ final class GatewaySocket implements PlayerConnection {
     private void handleMessage(ClientMessage message, long earliest, long latest) {
         doubts.recordRead(message);
         switch (message) {
-            case ClientMessage.Join(String playerId, String sessionId) ->
+            case ClientMessage.Join(String playerId, String sessionId) -> {
+                handshakes.recordCompletion(this);
                 session = loop.gateway.joinPlayer(this, client.player.room.id, playerId, sessionId);
+            }
             case ClientMessage.Pong(long id) -> session.onPong(id, earliest, latest);
             case ClientMessage.Displayed(int question) -> session.onDisplayed(question, earliest, latest);
             case ClientMessage.Pass(int question) -> session.onPass(question, earliest, latest);

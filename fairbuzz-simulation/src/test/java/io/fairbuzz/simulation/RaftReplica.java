@@ -82,6 +82,10 @@ final class RaftReplica {
         return leaderId;
     }
 
+    boolean hasResponsiveQuorum() {
+        return leadership != null && leadership.hasResponsiveQuorum();
+    }
+
     boolean isLeader() {
         return leadership != null;
     }

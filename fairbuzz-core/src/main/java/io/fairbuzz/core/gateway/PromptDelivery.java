@@ -63,7 +63,11 @@ final class PromptDelivery {
 
     /** The round trip of a resumed connection counts from the opening, so its own prompt does not matter. */
     private long getHoldEndTime() {
-        return (kind == Kind.RESUMED ? question.receivedAt : sentLatest) + question.cutoffHoldMicros;
+        long holdMicros = question.cutoffHoldMicros == 0
+                ? 0
+                : question.cutoffHoldMicros
+                        + DelayFlags.computeExtraHoldMicros(prober.controlPings.getUsualRoundTripMicros());
+        return (kind == Kind.RESUMED ? question.receivedAt : sentLatest) + holdMicros;
     }
 
     boolean isAwaited() {

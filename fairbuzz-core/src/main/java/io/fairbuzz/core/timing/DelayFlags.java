@@ -27,6 +27,11 @@ public final class DelayFlags {
 
     private DelayFlags() {}
 
+    /** Returns what a slow link adds to {@link #CUTOFF_HOLD_MICROS}: one round trip can be an eighth shorter than the usual one. */
+    public static long computeExtraHoldMicros(long usualRoundTripMicros) {
+        return Math.max(0, Math.min(usualRoundTripMicros, MAX_DELAY_MICROS) / 8 - TOLERANCE_MICROS);
+    }
+
     /** Returns up to which reaction time the other players' answers decide whether {@code judged} is flagged or verified. */
     public static long computeCollectionLimitMicros(JudgedAnswer judged) {
         long reactionMicros = judged.answer().reactionMicros();

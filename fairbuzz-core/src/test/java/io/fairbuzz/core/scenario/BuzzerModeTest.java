@@ -109,6 +109,26 @@ class BuzzerModeTest {
     }
 
     @Test
+    void cutoffEchoIsFlaggedOnASlowLinkThatIsFasterThanUsual() {
+        var honest = shard.joinPlayer(shard.gatewayA, "honest");
+        var script = new TestConnection(shard);
+        script.pongDelayMillis = 900;
+        script.session = shard.gatewayB.core.joinPlayer(script, ShardFixture.ROOM, "script", "session-1");
+        shard.advanceMillis(6000);
+        openBuzzerQuestion(0);
+        shard.runAfter(400, () -> honest.sendAnswer(400));
+        while (!script.frames.getLast().startsWith("cutoff")) {
+            shard.advanceMillis(5);
+        }
+
+        shard.advanceMillis(800);
+        script.sendAnswer(399);
+        shard.advanceMillis(100);
+
+        assertOutcome("script", true, false);
+    }
+
+    @Test
     void clusterOfProtocolVersion2KeepsItsRules() {
         shard.protocolVersion = 2;
         var script = shard.joinPlayer(shard.gatewayA, "script");

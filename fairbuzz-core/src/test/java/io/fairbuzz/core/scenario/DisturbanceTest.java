@@ -80,6 +80,21 @@ class DisturbanceTest {
     }
 
     @Test
+    void silenceOnASmallNodeIsConfirmedOnlyOnceEverySlowLinkHasBeenCompared() {
+        var spectators = shard.joinSpectators(shard.gatewayA, 5);
+        spectators.getFirst().pongDelayMillis = 900;
+        shard.advanceMillis(7000);
+        fastest.silent = true;
+        spectators.getFirst().silent = true;
+        shard.openQuestion(1, 300);
+        other.session.onPass(1, shard.now, shard.now);
+
+        shard.advanceMillis(5000);
+
+        assertWinOn(fastest);
+    }
+
+    @Test
     void loneSilentPlayerGetsOneReconnectAllowance() {
         shard.advanceMillis(5000);
         fastest.silent = true;

@@ -38,6 +38,7 @@ final class ShardFixture implements ReplicaEnvironment {
 
     long now = 1_000_000_000;
     boolean commitsHeld;
+    boolean quorumResponsive = true;
     List<String> silentReplicas = List.of();
     int maxSeatCount = Integer.MAX_VALUE;
     int lateWinnerCount;
@@ -294,6 +295,11 @@ final class ShardFixture implements ReplicaEnvironment {
     @Override
     public long getClockId() {
         return clockId;
+    }
+
+    @Override
+    public boolean hasResponsiveQuorum() {
+        return quorumResponsive;
     }
 
     @Override

@@ -37,11 +37,12 @@ public final class ClientPort implements AutoCloseable {
         List<GatewayDriver> drivers = new CopyOnWriteArrayList<>();
         SilenceMonitor silenceMonitor = router.getSilenceMonitor();
         PlayerMover mover = new PlayerMover(GatewayEventLoop::getNowMicros);
-        SocketServer server = new SocketServer(options, HANDSHAKE_TIMEOUT, Epoll.isAvailable(), loop -> {
-            GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, mover, silenceMonitor);
-            drivers.add(driver);
-            return driver;
-        });
+        SocketServer server = new SocketServer(
+                options, HANDSHAKE_TIMEOUT, Epoll.isAvailable(), silenceMonitor.getHandshakes(), loop -> {
+                    GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, mover, silenceMonitor);
+                    drivers.add(driver);
+                    return driver;
+                });
         FunctionTimer.builder(
                         "fairbuzz.gateway.pauses",
                         drivers,

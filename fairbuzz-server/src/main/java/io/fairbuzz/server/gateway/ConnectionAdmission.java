@@ -1,5 +1,6 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.core.timing.PendingHandshakes;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.Counter;
@@ -23,6 +24,7 @@ final class ConnectionAdmission {
     private final int evictionThreshold;
     private final int maxProtectedCount;
     private final int maxPlayerCount;
+    private final PendingHandshakes handshakes;
     private final MeterRegistry meterRegistry;
     private final Counter rejections;
     private final Counter evictions;
@@ -32,7 +34,9 @@ final class ConnectionAdmission {
     /** Oldest first. Guarded by {@code this}. */
     private final SequencedSet<Channel> evictableChannels = new LinkedHashSet<>();
 
-    ConnectionAdmission(int maxConnectionCount, MemoryLimits limits, MeterRegistry meterRegistry) {
+    ConnectionAdmission(
+            int maxConnectionCount, MemoryLimits limits, PendingHandshakes handshakes, MeterRegistry meterRegistry) {
+        this.handshakes = handshakes;
         this.unsentFrames = new ConnectionBudget("player_frames", limits.playerFrameBytes(), meterRegistry);
         this.maxConnectionCount = maxConnectionCount;
         this.evictionThreshold = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 100);
@@ -71,6 +75,7 @@ final class ConnectionAdmission {
         channel.closeFuture().addListener(_ -> {
             connectionCount.decrementAndGet();
             removeEvictable(channel);
+            handshakes.recordClose(channel, GatewayEventLoop.getNowMicros());
         });
         return true;
     }
@@ -78,6 +83,12 @@ final class ConnectionAdmission {
     /** Called once an admitted {@code channel} has its event loop, without which it cannot be closed. */
     synchronized void addEvictable(Channel channel) {
         evictableChannels.add(channel);
+        handshakes.recordAcceptance(channel, GatewayEventLoop.getNowMicros());
+    }
+
+    /** Called when {@code channel} has sent a request other than a player's handshake. */
+    void registerHttpClient(Channel channel) {
+        handshakes.recordCompletion(channel);
     }
 
     /** Called when {@code channel} has shown an API key. */
@@ -99,6 +110,7 @@ final class ConnectionAdmission {
     /** Counts {@code channel}, which has shown a valid token, as a player's until it closes. */
     void registerPlayer(Channel channel) {
         removeEvictable(channel);
+        handshakes.recordCompletion(channel);
         playerCount.incrementAndGet();
         channel.closeFuture().addListener(_ -> playerCount.decrementAndGet());
     }

@@ -77,6 +77,7 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
             }
             if (!hasHttpHandlers) {
                 hasHttpHandlers = true;
+                admission.registerHttpClient(context.channel());
                 httpInitializer.accept(context.pipeline());
             }
         }

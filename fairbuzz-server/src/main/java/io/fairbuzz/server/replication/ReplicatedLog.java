@@ -38,6 +38,9 @@ public interface ReplicatedLog extends AutoCloseable {
     @Nullable
     String getLeader();
 
+    /** Returns how many followers have answered this leader within the step-down timeout. Takes no lock. */
+    int countResponsiveFollowers();
+
     /** Whether this replica has yet to catch up since it started. It must serve no read until then. A volatile read. */
     boolean isRecovering();
 

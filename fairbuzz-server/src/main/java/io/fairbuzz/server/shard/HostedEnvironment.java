@@ -102,6 +102,13 @@ final class HostedEnvironment implements ReplicaEnvironment {
     }
 
     @Override
+    public boolean hasResponsiveQuorum() {
+        ReplicatedLog log = startedLog.getNow(null);
+        return log == null
+                || 2 * log.countResponsiveFollowers() >= listOtherReplicas().size();
+    }
+
+    @Override
     public int getProtocolVersion() {
         return services.protocolVersion().getAsInt();
     }

@@ -3,6 +3,7 @@ package io.fairbuzz.server.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.timing.PendingHandshakes;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ServerMessage;
 import io.fairbuzz.server.auth.Access;
@@ -44,6 +45,8 @@ abstract class SocketServerFixture {
 
     /** By connection, the first iteration of the loop in which it was counted. Confined to the loop. */
     final List<Integer> acceptIterations = new ArrayList<>();
+
+    final PendingHandshakes handshakes = new PendingHandshakes();
 
     MemoryLimits limits = MemoryLimits.DEFAULT;
     volatile long tickIntervalMicros = 5_000;
@@ -96,7 +99,7 @@ abstract class SocketServerFixture {
                 useTls ? TestTls::getServerContext : null,
                 SocketServerFixture::addHttpHandler,
                 meters);
-        server = new SocketServer(options, limits, handshakeTimeout, useEpoll, eventLoop -> {
+        server = new SocketServer(options, limits, handshakeTimeout, useEpoll, handshakes, eventLoop -> {
             loop = eventLoop;
             return new RecordingService();
         });
