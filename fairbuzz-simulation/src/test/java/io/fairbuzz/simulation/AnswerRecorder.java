@@ -13,6 +13,7 @@ import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -184,10 +185,11 @@ final class AnswerRecorder {
         if (record.hasReceipt()
                 && promptedOnOneConnection
                 && !record.newSession
-                && player.hadOneConnection(sentAt, record.replyReadAt)
-                && player.sockets.stream()
-                        .noneMatch(socket -> socket.welcomedAt >= sentAt && socket.welcomedAt <= record.replyReadAt)) {
+                && !player.hasJoinedBetween(sentAt, record.replyReadAt)) {
             checkDelayLimit();
+        }
+        if (record.hasReceipt()) {
+            checkDisturbanceCause();
         }
         if (record.reply != null
                 && promptedOnOneConnection
@@ -275,14 +277,39 @@ final class AnswerRecorder {
                 () -> this + " was accepted with delayMicros=" + delayMicros + " and " + evidence);
     }
 
+    /** A reported disturbance lifts the delay limit, so the simulation must have seen its cause, also while other faults last. */
+    private void checkDisturbanceCause() {
+        List<Fault> faults = question.listFaults();
+        if (faults.stream().anyMatch(this::couldDisturbAnswer)) {
+            return;
+        }
+        Check.P3_DISTURBANCE_HAS_A_CAUSE.require(
+                !evidence.failover() || hadCauseForDoubt(), () -> this + " has " + evidence + " after only " + faults);
+        simulator.addToCounter("answer.checked_despite_fault", faults.isEmpty() ? 0 : 1);
+    }
+
+    /** Requires a fault before the verdict, whose effects last until the opening, on a replica or gateway of the room's shard. */
+    private boolean couldDisturbAnswer(Fault fault) {
+        long sentAt = question.record.sentAt;
+        RoomRecorder room = player.room;
+        return fault.startedAt() <= record.replyReadAt
+                && fault.getBackoffEnd() >= sentAt
+                && (fault.nodes().isEmpty()
+                        || fault.nodes().stream()
+                                .anyMatch(node -> room.cluster
+                                                .membersByShard
+                                                .get(room.shard)
+                                                .contains(node)
+                                        || DoubtRecorder.hadConnection(
+                                                room, node, fault.startedAt(), record.replyReadAt)));
+    }
+
     private void checkUndisturbedAnswer() {
         Check.P6_CUTOFF_ECHO_IS_FLAGGED.require(
                 firstCutoffAt == Simulator.NEVER
                         || firstCutoffAt - record.promptReadAt
                                 >= question.record.ruling.ranking().getFirst().reactionUs() + MIN_CUTOFF_HOLD_MICROS,
                 () -> this + " got a cutoff frame " + (firstCutoffAt - record.promptReadAt) + " us after the prompt");
-        Check.P3_DISTURBANCE_HAS_A_CAUSE.require(
-                !record.hasReceipt() || !evidence.failover() || hadCauseForDoubt(), () -> this + " has " + evidence);
         Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
                 !record.hasReceipt()
                         || evidence.failover()

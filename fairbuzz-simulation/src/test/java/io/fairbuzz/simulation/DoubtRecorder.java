@@ -77,6 +77,15 @@ final class DoubtRecorder {
                         .anyMatch(socket -> socket.closedAt > toAt && silentNodes.contains(socket.node));
     }
 
+    /** Returns whether {@code node} had a connection on the shard of {@code room} at some time from {@code fromAt} to {@code toAt}. */
+    static boolean hadConnection(RoomRecorder room, Node node, long fromAt, long toAt) {
+        return room.cluster.doubtRecorders.stream()
+                .anyMatch(recorder -> recorder.client.node == node
+                        && recorder.client.player.room.shard == room.shard
+                        && recorder.client.openedAt <= toAt
+                        && recorder.closedAt >= fromAt);
+    }
+
     private boolean wasSilent(long fromAt, long toAt) {
         return overdueAt <= Math.min(toAt, closedAt)
                 || silences.stream().anyMatch(silence -> silence.startAt() <= toAt && silence.endAt() >= fromAt);

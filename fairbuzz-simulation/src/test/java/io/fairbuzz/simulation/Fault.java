@@ -11,6 +11,8 @@ record Fault(Kind kind, List<Node> nodes, long startedAt, long endedAt) {
     /** Elections, reconnects and graces that a fault causes are over this long after its end. */
     static final long RECOVERY_MICROS = 10_000_000;
 
+    private static final long ELECTION_MICROS = 3_000_000;
+
     enum Kind {
         PROCESS_PAUSE,
         THREAD_PAUSE,
@@ -54,6 +56,11 @@ record Fault(Kind kind, List<Node> nodes, long startedAt, long endedAt) {
         boolean isPause() {
             return this == PROCESS_PAUSE || this == THREAD_PAUSE;
         }
+    }
+
+    /** Clocks stay stopped for as long again as a fault has lasted, and an election may follow it. */
+    long getBackoffEnd() {
+        return Math.min(endedAt + RECOVERY_MICROS, endedAt + (endedAt - startedAt) + ELECTION_MICROS);
     }
 
     boolean overlapsInterval(long from, long to) {

@@ -48,8 +48,7 @@ final class ProxyFaults {
     private static void stallSocket(ClientSocket socket, Fault fault, double share, boolean isReplacement) {
         if (socket.isOpen()
                 && (isReplacement || !ServiceFaults.includesStall(share, fault.endedAt() - fault.startedAt()))) {
-            socket.player.record.recordProxyStall(
-                    fault.startedAt(), fault.endedAt() + ClientSocket.MAX_RETRANSMIT_MICROS);
+            socket.player.recordProxyStall(fault.startedAt(), fault.endedAt() + ClientSocket.MAX_RETRANSMIT_MICROS);
         }
         socket.stalledUntil = Math.max(socket.stalledUntil, fault.endedAt());
     }
