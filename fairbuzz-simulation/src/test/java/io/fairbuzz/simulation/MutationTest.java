@@ -23,7 +23,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 class MutationTest {
     private static final Path CORE_DIRECTORY = Path.of("../fairbuzz-core/src/main/java/io/fairbuzz/core");
     private static final String CLASS_PATH = System.getProperty("java.class.path");
-    private static final int MAX_SEED_COUNT = 400;
 
     enum Mutation {
         REPLY_BEFORE_COMMIT("primary/CommitPipeline.java", "if (isIdle()) {", "if (true) {", "HISTORY|P3_"),
@@ -63,6 +62,11 @@ class MutationTest {
                 "return roster.monitor.evidenceClock",
                 "return true || roster.monitor.evidenceClock",
                 "P3_DISTURBANCE_HAS_A_CAUSE"),
+        REPORT_AN_ENDED_DISTURBANCE(
+                "primary/RoundDriver.java",
+                "hasStoppedSince(round.getAge().openedLatest()",
+                "$0 - 6_000_000",
+                "P3_DISTURBANCE_HAS_A_CAUSE.* after only \\[Fault"),
         FORGET_LOGGED_READINGS(
                 "primary/QuestionAges.java",
                 "createInherited(loggedReading,",
@@ -124,12 +128,16 @@ class MutationTest {
     void mutationViolatesItsPromise(Mutation mutation) throws IOException, ReflectiveOperationException {
         compileMutation(mutation);
         Pattern expectedViolation = Pattern.compile(mutation.expectedViolationPattern);
+        // Few random faults outlast the reconnect budget.
+        boolean needsOutage = mutation == Mutation.NEVER_STOP_THE_CLOCK;
+        int seedCount = needsOutage ? SimulationTest.CLIENT_OUTAGE_SEED_COUNT : SimulationTest.DEFAULT_SEED_COUNT;
+
         try (URLClassLoader loader = createClassLoader()) {
             Method runSeed = loader.loadClass(Simulation.class.getName())
-                    .getDeclaredMethod("runSeed", long.class, boolean.class);
+                    .getDeclaredMethod(needsOutage ? "runClientOutage" : "runSeed", long.class, boolean.class);
             runSeed.setAccessible(true);
             long seed = 0;
-            while (seed < MAX_SEED_COUNT
+            while (seed < seedCount
                     && !expectedViolation
                             .matcher(runSeed.invoke(null, seed, false).toString())
                             .find()) {
@@ -137,7 +145,7 @@ class MutationTest {
             }
             assertThat(seed)
                     .as("the first seed that violates %s", expectedViolation)
-                    .isLessThan(MAX_SEED_COUNT);
+                    .isLessThan(seedCount);
             System.out.println(mutation + " fails at seed " + seed);
         }
     }

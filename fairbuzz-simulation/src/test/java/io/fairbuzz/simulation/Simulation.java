@@ -12,6 +12,9 @@ final class Simulation {
     private static final long LIVENESS_TIMEOUT_MICROS = 60_000_000;
     private static final long STEP_MICROS = 500_000;
 
+    /** Longer than any wait on a running clock, and shorter than the wall-time limit. */
+    private static final long CLIENT_OUTAGE_MICROS = 30_000_000;
+
     /** Longer than a withheld answer or a retry is delayed, plus its reply. */
     private static final long DRAIN_MICROS = 13_000_000;
 
@@ -24,10 +27,13 @@ final class Simulation {
     private final List<RoomRecorder> rooms = new ArrayList<>();
     private final List<SimulatedHost> hosts = new ArrayList<>();
 
-    private Simulation(Simulator simulator) {
+    private Simulation(Simulator simulator, boolean clientOutage) {
         this.simulator = simulator;
         cluster = new Cluster(simulator);
-        injector = new FaultInjector(cluster, FAULT_PHASE_MICROS);
+        injector = new FaultInjector(cluster, FAULT_PHASE_MICROS, clientOutage);
+        if (clientOutage) {
+            injector.armClientOutage(CLIENT_OUTAGE_MICROS);
+        }
         simulator.traceEvent(() -> injector.profile + " with members " + cluster.membersByShard);
         for (int remaining = simulator.random.nextInt(1, 4); remaining > 0; remaining--) {
             addRoom();
@@ -35,10 +41,19 @@ final class Simulation {
     }
 
     static Result runSeed(long seed, boolean tracing) {
+        return runSimulation(seed, tracing, false);
+    }
+
+    /** Runs the players of {@code seed} under one fault, which only a stopped clock lets their answers survive. */
+    static Result runClientOutage(long seed, boolean tracing) {
+        return runSimulation(seed, tracing, true);
+    }
+
+    private static Result runSimulation(long seed, boolean tracing, boolean clientOutage) {
         Simulator simulator = new Simulator(seed, tracing);
         Check.Violation violation = null;
         try {
-            new Simulation(simulator).runPhases();
+            new Simulation(simulator, clientOutage).runPhases();
         } catch (RuntimeException exception) {
             simulator.traceEvent(() -> exception + " at " + Arrays.toString(exception.getStackTrace()));
             violation = exception instanceof Check.Violation failed

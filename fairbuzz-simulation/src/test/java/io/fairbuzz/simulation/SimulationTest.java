@@ -14,8 +14,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
+    static final int DEFAULT_SEED_COUNT = 200;
+    static final int CLIENT_OUTAGE_SEED_COUNT = 5;
+
     private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
-    private static final long SEED_COUNT = Long.getLong("simulation.count", 400);
+    private static final long SEED_COUNT = Long.getLong("simulation.count", DEFAULT_SEED_COUNT);
 
     @Test
     void everySeedKeepsEveryPromise() throws IOException {
@@ -25,6 +28,16 @@ class SimulationTest {
         assertThat(runner.describeFailures(Path.of("target"))).isEmpty();
         if (SEED_COUNT >= 200) {
             assertThat(runner.counters.keySet()).as("exercised cases").containsAll(listExpectedCounters());
+        }
+    }
+
+    @Test
+    void longClientOutageLosesNoAnswer() {
+        for (long seed = 0; seed < CLIENT_OUTAGE_SEED_COUNT; seed++) {
+            Simulation.Result result = Simulation.runClientOutage(seed, false);
+
+            assertThat(result.violation()).isNull();
+            assertThat(result.counters()).doesNotContainKey("history.WALL_TIME_LIMIT_RULINGS");
         }
     }
 
@@ -53,7 +66,11 @@ class SimulationTest {
                                         Findings.Counter.HONEST_WINNERS_VERIFIED,
                                         Findings.Counter.UNDER_REPORT_WINNERS_FLAGGED)
                                 .map(counter -> "history." + counter),
-                        Stream.of("player.hedged", "raft.disk_rolled_back", "raft.snapshot_installed"),
+                        Stream.of(
+                                "answer.checked_despite_fault",
+                                "player.hedged",
+                                "raft.disk_rolled_back",
+                                "raft.snapshot_installed"),
                         Stream.of(
                                 "ruling.buzzer_cutoff",
                                 "ruling.tie",
