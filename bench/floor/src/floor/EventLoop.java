@@ -30,6 +30,7 @@ final class EventLoop extends Thread {
     private final MessageDigest sha1 = createDigest("SHA-1");
     private final Transport transport;
     private final Game game;
+    private final PlayerFrameParser frameParser;
     private final HostRoutes routes;
     private Connection firstToFlush, lastToFlush;
     volatile boolean isStopped;
@@ -37,6 +38,7 @@ final class EventLoop extends Thread {
     EventLoop(int index, String address, int port, Settings settings, ReplicatedLog log) throws IOException {
         super("loop-" + index);
         game = new Game(this, address, port, settings, log);
+        frameParser = new PlayerFrameParser(game);
         routes = new HostRoutes(this, game, address, port);
         transport = new Transport();
         transport.startListener(address, port, this);
@@ -57,10 +59,10 @@ final class EventLoop extends Thread {
 
     private void runIteration() {
         game.runTimers();
-        game.submitRecords();
-        game.applyCommits();
+        game.recordQueue.submitRecords();
+        game.recordQueue.applyCommits();
         flushConnections();
-        game.awaitCommits();
+        game.recordQueue.awaitCommits();
         if (firstToFlush == null) transport.pollConnections(10);
     }
 
@@ -172,7 +174,7 @@ final class EventLoop extends Thread {
                 game.releaseSeat(connection);
             return -1;
         }
-        if (opcode == FINAL_TEXT_FRAME) game.handlePlayerFrame(connection, data, start, start + payloadLength);
+        if (opcode == FINAL_TEXT_FRAME) frameParser.handlePlayerFrame(connection, data, start, start + payloadLength);
         return start + payloadLength - offset;
     }
 
