@@ -1,0 +1,41 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.log.Seat;
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.timing.RemoteReading;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a connection with a valid token may join its room. */
+final class JoinAdmission {
+    private JoinAdmission() {}
+
+    /** Returns null to admit the join. {@code openedAt} is when its connection opened, at the latest. */
+    static @Nullable DisconnectReason findRefusal(
+            Attachment attachment,
+            GatewayMessage.Join join,
+            @Nullable Player seated,
+            @Nullable Seat committedSeat,
+            long openedAt,
+            ReplicaEnvironment environment) {
+        long sessionHash = join.identity().sessionHash();
+        if (seated != null
+                && seated.sessionHash != sessionHash
+                && (join.welcomed()
+                        || (committedSeat != null
+                                && committedSeat.replacedSessions().contains(sessionHash)))) {
+            return DisconnectReason.SESSION_REPLACED;
+        }
+        // A closed page's join can arrive after that of its reload, so a join that may be older is refused. A client
+        // that still runs joins on a new connection.
+        long openedEarliest = join.openedEarliest() == RemoteReading.NONE ? openedAt : join.openedEarliest();
+        if (seated != null && seated.sessionHash != sessionHash && openedEarliest < seated.sessionOpenedAt) {
+            return DisconnectReason.STALE_JOIN;
+        }
+        if (seated == null && !join.identity().spectator() && environment.getSeatBudgetUsage() >= 1) {
+            return DisconnectReason.OVERLOADED;
+        }
+        DisconnectReason refusal = attachment.stream.status.joinRefusal();
+        return join.welcomed() || (seated != null && refusal == DisconnectReason.OVERLOADED) ? null : refusal;
+    }
+}
