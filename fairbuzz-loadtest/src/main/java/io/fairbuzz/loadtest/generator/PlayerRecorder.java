@@ -10,6 +10,7 @@ import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
@@ -88,6 +89,11 @@ final class PlayerRecorder implements LinkObserver {
     @Override
     public boolean hasReadBacklog() {
         return loop.getReadLagMonitor().computeReadLagMicros(RunClock.getTimeMicros()) > READ_BACKLOG_MICROS;
+    }
+
+    @Override
+    public void scheduleDial(BooleanSupplier dial) {
+        loop.getPollStrategy().queueDial(dial);
     }
 
     @Override

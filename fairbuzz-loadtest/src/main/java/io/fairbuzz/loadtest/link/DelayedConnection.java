@@ -116,15 +116,20 @@ public final class DelayedConnection implements Connection, Connection.Listener 
 
     /** One round trip precedes the real connect, so that a refusal costs one. The other two follow in onOpen. */
     void startSetup() {
-        scheduler.scheduleAfter(drawSetupRoundTrip(), this::openSocket);
+        scheduler.scheduleAfter(drawSetupRoundTrip(), this::scheduleDial);
     }
 
-    private void openSocket() {
+    private void scheduleDial() {
+        link.observer().scheduleDial(this::openSocket);
+    }
+
+    private boolean openSocket() {
         if (stalledEvents != null) {
-            stalledEvents.add(this::openSocket);
+            stalledEvents.add(this::scheduleDial);
         } else if (!closed && !silent) {
             socket = link.transport().openConnection(endpoint, this);
         }
+        return socket != null;
     }
 
     @Override

@@ -2,12 +2,18 @@ package io.fairbuzz.loadtest.link;
 
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.function.BooleanSupplier;
 
 /** Sees frames at the socket end of a link. Each {@code delayMicros} includes the wait behind earlier frames. */
 public interface LinkObserver {
     /** Returns whether frames are read so late that their wait in the socket should count toward the injected delay. */
     default boolean hasReadBacklog() {
         return false;
+    }
+
+    /** Runs {@code dial} now or soon. It opens a socket, or returns false if it has none to open. */
+    default void scheduleDial(BooleanSupplier dial) {
+        var _ = dial.getAsBoolean();
     }
 
     /** {@code message} was read, and reaches the session {@code delayMicros} after its arrival. */
