@@ -64,6 +64,10 @@ final class MovableRooms {
             }
         }
 
+        int getConnectionCount() {
+            return connectionCount;
+        }
+
         void recordRuling(int question) {
             ruledQuestion = Math.max(ruledQuestion, question);
         }
