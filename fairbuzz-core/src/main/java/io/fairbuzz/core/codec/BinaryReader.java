@@ -14,7 +14,12 @@ public final class BinaryReader {
     private int offset;
 
     public BinaryReader(byte[] bytes) {
+        this(bytes, 0);
+    }
+
+    public BinaryReader(byte[] bytes, int offset) {
         this.bytes = bytes;
+        this.offset = offset;
     }
 
     public boolean hasRemaining() {

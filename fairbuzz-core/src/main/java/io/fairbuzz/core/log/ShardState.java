@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * log before it has no effect. An exception means that this replica has diverged and must stop.
  */
 public final class ShardState {
+    private static final int ROOM_SEAT_CAP = 500;
+
     private final Archive archive;
     private final Feed feed;
     private final RoomLifecycle lifecycle;
@@ -34,6 +36,7 @@ public final class ShardState {
     private final Map<String, Room> liveRooms = new LinkedHashMap<>();
 
     private int seatCount;
+    private int cappedSeatCount;
     private int openQuestionCount;
     private long openQuestionBytes;
 
@@ -167,6 +170,11 @@ public final class ShardState {
         return seatCount;
     }
 
+    /** Counts at most 500 seats of each room. This predicts the entries of a burst, to which a large room adds only two. */
+    public int getCappedSeatCount() {
+        return cappedSeatCount;
+    }
+
     public int getOpenQuestionCount() {
         return openQuestionCount;
     }
@@ -249,6 +257,7 @@ public final class ShardState {
 
     private void countRoom(Room room, int sign) {
         seatCount += sign * room.seats.size();
+        cappedSeatCount += sign * Math.min(room.seats.size(), ROOM_SEAT_CAP);
         if (room.openQuestion != null) {
             openQuestionCount += sign;
             openQuestionBytes += sign * room.openQuestion.getSettings().estimateHeapBytes();

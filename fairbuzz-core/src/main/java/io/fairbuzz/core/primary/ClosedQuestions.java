@@ -41,6 +41,7 @@ final class ClosedQuestions {
     /** Returns the fan-out of a ruling that has just been committed. */
     FanOut<?> publishRuling(Ranking ranking, List<Player> members) {
         return new FanOut<PrimaryMessage.RulingRecipient>(
+                -ranking.getShared().summary().question(),
                 members,
                 (player, fanOut) -> addRulingRecipients(player, fanOut, ranking),
                 (_, recipients) -> new PrimaryMessage.Ruling(ranking.getShared(), recipients));

@@ -13,8 +13,8 @@ import java.util.function.BiFunction;
  * by gateway, so that the shared part is sent once for many players.
  */
 final class FanOut<R> {
-    /** Marks the players that were visited, without keeping this object reachable. */
-    private final Object mark = new Object();
+    /** Marks the players that were visited. Storing a reference in each would make the garbage collector scan them all. */
+    private final int mark;
 
     private final List<Player> players;
     private final BiConsumer<Player, FanOut<R>> addRecipients;
@@ -22,11 +22,16 @@ final class FanOut<R> {
     private final Map<GatewayStream, List<R>> recipientsByStream = new LinkedHashMap<>();
     private int nextIndex;
 
-    /** {@code addRecipients} runs once for each of {@code players}, and calls {@link #addRecipient} for their connections. */
+    /**
+     * @param mark the question's number for its prompt, and the negation for its ruling
+     * @param addRecipients runs once for each of {@code players}, and calls {@link #addRecipient} for their connections
+     */
     FanOut(
+            int mark,
             List<Player> players,
             BiConsumer<Player, FanOut<R>> addRecipients,
             BiFunction<GatewayStream, List<R>, PrimaryMessage> createMessage) {
+        this.mark = mark;
         this.players = players;
         this.addRecipients = addRecipients;
         this.createMessage = createMessage;
