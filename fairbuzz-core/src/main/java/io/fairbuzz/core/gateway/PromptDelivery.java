@@ -30,6 +30,8 @@ final class PromptDelivery {
     /** The ping after the cutoff, whose pong follows any timely answer, or 0. */
     int cutoffPingId;
 
+    long cutoffPingSentAt;
+
     /** The last cutoff that the connection was sent, or the answer window. */
     long sentCutoffMicros;
 

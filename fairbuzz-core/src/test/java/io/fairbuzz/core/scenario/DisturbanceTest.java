@@ -95,6 +95,23 @@ class DisturbanceTest {
     }
 
     @Test
+    void connectionThatCouldNotBePingedUntilItsDeadlineDoesNotCountAsResponsive() {
+        shard.advanceMillis(5000);
+        shard.openQuestion(1, 2000);
+        other.session.onPass(1, shard.now, shard.now);
+        shard.advanceMillis(100);
+        fastest.silent = true;
+        shard.gatewayA.packetsQueued = true;
+        shard.gatewayA.partitioned = true;
+        shard.advanceMillis(6000);
+
+        shard.gatewayA.partitioned = false;
+        shard.advanceMillis(2000);
+
+        assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));
+    }
+
+    @Test
     void loneSilentPlayerGetsOneReconnectAllowance() {
         shard.advanceMillis(5000);
         fastest.silent = true;
