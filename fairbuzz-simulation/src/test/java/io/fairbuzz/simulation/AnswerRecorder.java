@@ -7,7 +7,6 @@ import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.timing.DelayEstimator;
-import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.loadtest.history.Interruption;
 import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
@@ -280,12 +279,14 @@ final class AnswerRecorder {
     /** A reported disturbance lifts the delay limit, so the simulation must have seen its cause, also while other faults last. */
     private void checkDisturbanceCause() {
         List<Fault> faults = question.listFaults();
-        if (faults.stream().anyMatch(this::couldDisturbAnswer)) {
+        if (player.room.faults.stream().anyMatch(this::couldDisturbAnswer)
+                || arrivedBeforePong
+                || DoubtRecorder.couldAffectPlayer(player, question.record.sentAt, record.replyReadAt)) {
             return;
         }
         Check.P3_DISTURBANCE_HAS_A_CAUSE.require(
-                !evidence.failover() || hadCauseForDoubt(), () -> this + " has " + evidence + " after only " + faults);
-        simulator.addToCounter("answer.checked_despite_fault", faults.isEmpty() ? 0 : 1);
+                !evidence.failover(), () -> this + " has " + evidence + " after only " + faults);
+        simulator.incrementCounter(faults.isEmpty() ? "answer.undisturbed" : "answer.undisturbed_despite_fault");
     }
 
     /** Requires a fault before the verdict, whose effects last until the opening, on a replica or gateway of the room's shard. */
@@ -293,7 +294,7 @@ final class AnswerRecorder {
         long sentAt = question.record.sentAt;
         RoomRecorder room = player.room;
         return fault.startedAt() <= record.replyReadAt
-                && fault.getBackoffEnd() >= sentAt
+                && fault.computeBackoffEnd(room.faults) >= sentAt
                 && (fault.nodes().isEmpty()
                         || fault.nodes().stream()
                                 .anyMatch(node -> room.cluster
@@ -321,15 +322,6 @@ final class AnswerRecorder {
                 && record.honesty == Honesty.HONEST) {
             Check.P6_STEADY_LINK_IS_NOT_FLAGGED.require(!isFlagged(), () -> this + " was flagged with " + evidence);
         }
-    }
-
-    /** Without a fault, only the silence, loss or absence of connections can count as a disturbance. */
-    private boolean hadCauseForDoubt() {
-        long sinceAt = question.record.sentAt - Timeouts.MAX_BACKOFF_MICROS - PlayerLink.MAX_ROUND_TRIP_MICROS;
-        return arrivedBeforePong
-                || player.sockets.stream()
-                        .noneMatch(socket -> socket.welcomedAt < sinceAt && socket.closedAt > record.replyReadAt)
-                || DoubtRecorder.couldAffectPlayer(player, sinceAt, record.replyReadAt);
     }
 
     /** A new, stalled or cheating connection has too few timely samples for the server to accept a long round trip as usual. */

@@ -23,6 +23,7 @@ final class Cluster {
     final LogMonitor logMonitor = new LogMonitor();
     final List<Node> nodes = new ArrayList<>();
     final List<List<Node>> membersByShard = new ArrayList<>();
+    final List<ReceptionRecorder> receptionsByShard = new ArrayList<>();
     final List<DoubtRecorder> doubtRecorders = new ArrayList<>();
 
     /** When a replica read the join of a new connection. */
@@ -46,6 +47,7 @@ final class Cluster {
         int replicaCount = nodeCount >= 5 && simulator.drawBoolean(0.5) ? 5 : 3;
         int shardCount = simulator.random.nextInt(1, 3);
         for (int shard = 0; shard < shardCount; shard++) {
+            receptionsByShard.add(new ReceptionRecorder());
             membersByShard.add(simulator.drawPermutation(nodes).subList(0, replicaCount));
             for (Node member : membersByShard.get(shard)) {
                 member.disks.put(shard, new RaftDisk());

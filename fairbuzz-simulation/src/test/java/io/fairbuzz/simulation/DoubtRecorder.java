@@ -1,14 +1,22 @@
 package io.fairbuzz.simulation;
 
+import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Records, from the frames at the server's end of one connection, when that connection gave reason to doubt its path. */
 final class DoubtRecorder {
     /** Less than the delay beyond a round trip after which a gateway takes a connection for silent. */
     private static final long OVERDUE_MICROS = 200_000;
+
+    /** A primary has learned of the end of a mass silence or disconnect this long after it. */
+    private static final long REPORT_DELAY_MICROS = 2_000_000;
+
+    /** Twice the interval that a primary counts, because a gateway reports a close only after its last reply. */
+    private static final long MASS_DISCONNECT_MICROS = 1_000_000;
 
     private record Interval(long startAt, long endAt) {}
 
@@ -61,20 +69,48 @@ final class DoubtRecorder {
         endSilence();
     }
 
-    /** Returns whether, from {@code fromAt} to {@code toAt}, one connection was silent on the player's node, two were on another, or two ended. */
-    static boolean couldAffectPlayer(PlayerRecorder player, long fromAt, long toAt) {
-        List<DoubtRecorder> recorders = player.room.cluster.doubtRecorders;
-        List<Node> silentNodes = recorders.stream()
-                .filter(recorder -> recorder.wasSilent(fromAt, toAt))
-                .map(recorder -> recorder.client.node)
+    /** Returns whether connections alone gave reason to report a disturbance between the opening and the player's verdict. */
+    static boolean couldAffectPlayer(PlayerRecorder player, long openedAt, long judgedAt) {
+        RoomRecorder room = player.room;
+        List<DoubtRecorder> recorders = room.cluster.doubtRecorders;
+        long fromAt = openedAt - REPORT_DELAY_MICROS;
+        boolean playerSilent = recorders.stream()
+                .anyMatch(recorder -> recorder.client.player == player && recorder.wasSilent(openedAt, judgedAt));
+        ReceptionRecorder receptions = room.cluster.receptionsByShard.get(room.shard);
+        boolean massSilence = receptions.wasMassSilenceReported(openedAt, judgedAt)
+                && room.cluster.nodes.stream()
+                        .anyMatch(node -> hadConnection(room, node, fromAt, judgedAt)
+                                && countSilentPlayers(node, fromAt, judgedAt) >= 2);
+        List<Long> closeTimes = recorders.stream()
+                .filter(recorder -> recorder.client.player.room.shard == room.shard && recorder.client.joinSent)
+                .map(recorder -> recorder.closedAt)
+                .filter(time -> time >= fromAt && time <= judgedAt)
+                .sorted()
                 .toList();
-        long closedCount = recorders.stream()
-                .filter(recorder -> recorder.closedAt >= fromAt && recorder.closedAt <= toAt)
+        boolean massDisconnect = IntStream.range(1, closeTimes.size())
+                .anyMatch(index -> closeTimes.get(index) - closeTimes.get(index - 1) <= MASS_DISCONNECT_MICROS);
+        boolean unheard = receptions.wasNoClientHeard(fromAt, judgedAt)
+                && !wasShardHeard(room, fromAt - Timeouts.MAX_BACKOFF_MICROS, judgedAt);
+        return playerSilent || massSilence || massDisconnect || unheard;
+    }
+
+    /** Returns whether a node without any silence had a connection on the room's shard for the whole interval. */
+    private static boolean wasShardHeard(RoomRecorder room, long fromAt, long toAt) {
+        return room.cluster.doubtRecorders.stream()
+                .filter(recorder -> recorder.client.player.room.shard == room.shard
+                        && recorder.client.welcomedAt < fromAt
+                        && recorder.client.closedAt > toAt)
+                .map(recorder -> recorder.client.node)
+                .distinct()
+                .anyMatch(node -> countSilentPlayers(node, fromAt, toAt) == 0);
+    }
+
+    private static long countSilentPlayers(Node node, long fromAt, long toAt) {
+        return node.cluster.doubtRecorders.stream()
+                .filter(recorder -> recorder.client.node == node && recorder.wasSilent(fromAt, toAt))
+                .map(recorder -> recorder.client.player)
+                .distinct()
                 .count();
-        return closedCount >= 2
-                || silentNodes.stream().distinct().count() < silentNodes.size()
-                || player.sockets.stream()
-                        .anyMatch(socket -> socket.closedAt > toAt && silentNodes.contains(socket.node));
     }
 
     /** Returns whether {@code node} had a connection on the shard of {@code room} at some time from {@code fromAt} to {@code toAt}. */

@@ -1,5 +1,6 @@
 package io.fairbuzz.simulation;
 
+import io.fairbuzz.core.timing.Timeouts;
 import java.util.List;
 
 /**
@@ -11,7 +12,8 @@ record Fault(Kind kind, List<Node> nodes, long startedAt, long endedAt) {
     /** Elections, reconnects and graces that a fault causes are over this long after its end. */
     static final long RECOVERY_MICROS = 10_000_000;
 
-    private static final long ELECTION_MICROS = 3_000_000;
+    /** An election, or the timeout of an idle stream and its backoff. */
+    private static final long DETECTION_MICROS = 5_000_000;
 
     enum Kind {
         PROCESS_PAUSE,
@@ -58,9 +60,16 @@ record Fault(Kind kind, List<Node> nodes, long startedAt, long endedAt) {
         }
     }
 
-    /** Clocks stay stopped for as long again as a fault has lasted, and an election may follow it. */
-    long getBackoffEnd() {
-        return Math.min(endedAt + RECOVERY_MICROS, endedAt + (endedAt - startedAt) + ELECTION_MICROS);
+    /** Clocks stay stopped for as long again as a fault has lasted. The backoffs of close {@code faults} add up. */
+    long computeBackoffEnd(List<Fault> faults) {
+        long sinceAt = startedAt - Timeouts.MAX_BACKOFF_MICROS - DETECTION_MICROS;
+        boolean alone = faults.stream()
+                        .filter(fault -> fault.overlapsInterval(sinceAt, endedAt))
+                        .count()
+                == 1;
+        return endedAt
+                + DETECTION_MICROS
+                + Math.min(alone ? endedAt - startedAt : Long.MAX_VALUE, Timeouts.MAX_BACKOFF_MICROS);
     }
 
     boolean overlapsInterval(long from, long to) {

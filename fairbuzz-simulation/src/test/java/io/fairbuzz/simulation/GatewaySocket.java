@@ -179,6 +179,7 @@ final class GatewaySocket implements PlayerConnection {
         loop.thread.emitOutput(() -> {
             loop.process.simulator.traceEvent(() -> loop + " closes " + client + ": " + reason);
             loop.process.simulator.incrementCounter("close." + reason);
+            doubts.recordClose();
             loop.process.sockets.remove(this);
             client.deliverClose(closeCode);
         });

@@ -67,7 +67,7 @@ class SimulationTest {
                                         Findings.Counter.UNDER_REPORT_WINNERS_FLAGGED)
                                 .map(counter -> "history." + counter),
                         Stream.of(
-                                "answer.checked_despite_fault",
+                                "answer.undisturbed_despite_fault",
                                 "player.hedged",
                                 "raft.disk_rolled_back",
                                 "raft.snapshot_installed"),
