@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,8 +59,7 @@ class BackupIT {
         LocalCluster.initializeDirectory(restoredDirectory, 1, BackupFile.readClusterSettings(backup));
         try (var cluster = LocalCluster.start(LocalClusterOptions.of(restoredDirectory, 1));
                 var client = connectClient(cluster)) {
-            byte[] corrupted = Files.readAllBytes(backup);
-            corrupted[corrupted.length / 6] ^= 1;
+            byte[] corrupted = corruptChecksum(Files.readAllBytes(backup), BackupFile.getEntryName(2, 0));
             assertThat(runCommand(
                             "restore",
                             "--cluster",
@@ -98,6 +98,13 @@ class BackupIT {
                             client.createRoom(new RoomSettings(1200, 3000)).join()))
                     .isGreaterThan(2);
         }
+    }
+
+    /** Flips a bit of an entry's CRC in the central directory. An arbitrary bit may be in a field that no reader uses. */
+    private static byte[] corruptChecksum(byte[] zip, String entryName) {
+        int headerOffset = new String(zip, StandardCharsets.ISO_8859_1).lastIndexOf(entryName) - ZipFile.CENHDR;
+        zip[headerOffset + ZipFile.CENCRC] ^= 1;
+        return zip;
     }
 
     static int runLoad(LocalCluster cluster, Path workload, Path outputDirectory) {
