@@ -69,7 +69,7 @@ each entry at once, and 0 of 6 trials lost a ruling.
 
 ## Steps on 64 machines
 
-Each row is another cluster, so compare the ratios to the floor beside it. The last two rows are medians of three runs; the others are single runs.
+Each row is another cluster, so compare the ratios to the floor beside it. The last three rows are medians of three runs; the others are single runs.
 
 | Version | Burst CPU, ms | Idle CPU, ms | Service lag p99, ms | Prompt lag p99, ms |
 |---|---|---|---|---|
@@ -79,8 +79,26 @@ Each row is another cluster, so compare the ratios to the floor beside it. The l
 | [G1](collector.md) | 455 (1.80) | 114 (1.28) | 86 (1.15) | 172 (1.17) |
 | e375200 | 438 (1.67) | 111 (1.11) | 98 (1.29) | 168 (1.23) |
 | fd4db5e, which calls the TLS library directly | 462 (1.68) | 116 (1.13) | 124 (1.83) | 193 (1.48) |
+| 4b25134, with 96 generators of three cores | 448 (1.68) | 112 (1.12) | 113 (1.01) | 173 (1.24) |
 
-Each of the last two series missed one target. In the first, TLS had 1.57 times the plaintext lag, with one machine losing half
+The series of e375200 and fd4db5e each missed one target. In the first, TLS had 1.57 times the plaintext lag, with one machine losing half
 its CPU time to the hypervisor, and 2.6% of honest winners were flagged. In the second, TLS had 0.97 times the lag, and 3.1% were
 flagged. A killed node's rooms waited 2.4 and 1.2 s at the median. The generator improved too: with the older one, 0.2.0 had
 [far worse figures](separate-machines.md) than in this table.
+
+The series of 4b25134 met every required figure, with 2.1% flagged and TLS at 1.39 times the lag. Its 1.01 is no gain of ours: the
+floor's p99 rose from 68 to 111 ms, while its generators lagged by 16 to 24 ms. The fall in flags is probably due to the
+[generators](measurement.md#flags-from-stalled-generators) too.
+
+## Gaps between a node's prompts
+
+A node's prompts arrived in groups, with gaps of up to 40 ms. We changed two delays that fit those gaps.
+
+- The first few openings of a burst used up the paced entries, and the rest waited 30 ms. Openings now share entries that are
+  4 ms apart. On three groups of 4 servers, in rotation, this showed no gain: the longest gap had a median of 10 ms before and
+  after, and stalled VMs spread the p99 prompt lag from 104 to 666 ms. We kept it, because a unit test shows the wait.
+- The second follower got an entry after 25 ms without a commit, and now gets it after 12 ms. We did not measure that alone. With
+  both changes the log's thread wakes 416 times in a burst, against 374, and the CPU ratio is unchanged.
+
+Pre-touching the heap gave 432, 488 and 447 ms of burst CPU against 500, 488 and 492 on the same groups; by the profile, page faults are
+1.4%. It would lengthen each pause that grows the heap, so we left it off.

@@ -70,3 +70,24 @@ and other VMs, 0.2.0 had 177 to 547 ms and flagged 8%, so those figures overstat
   800 ms in that round. The report attributes only about a tenth to a fifth of the flags to the generator.
 - **A host that uses any node is expensive.** The transport took 199 ms in place of 51, and the compiler 46 in place of 10.
   Each worker batches only its own rooms, about 62; one backend with batches of 1,000 is not measured.
+
+## Flags from stalled generators
+
+In six runs of fd4db5e on 64 servers and 64 generators, we grouped the honest winners without a handoff by the CPU time that the
+hypervisor took from their generator in that burst, of 8,000 ms.
+
+| Stolen, ms | Winners | Flagged |
+|---|---|---|
+| Under 300 | 58,374 | 0.7% |
+| 300 to 1,800 | 23,383 | 1.9% |
+| Over 1,800 | 7,685 | 18% |
+
+With a healthy server too, the share was 0.4%. The prompts wait below the generator's sockets, and the stalled VMs change within
+minutes, so they cannot be excluded in advance.
+
+| Option | Result |
+|---|---|
+| Two generators of two cores for each server | Worse: a p99 generator lag of 12 to 72 ms against 5 to 33, on 6 servers |
+| **1.5 generators of three cores for each server** | 2.1, 2.6 and 1.4% flagged, against 3.0, 3.1 and 4.1% on another cluster. The generator's p99 lag rose from 9 to 15 ms |
+| Credit the delay that a room's other answers share | Not built: a cheat with several tokens could supply that delay |
+| A control ping with each prompt | Not built: it costs a read for each player, and credits a delay that a client can cause |
