@@ -13,6 +13,11 @@ const PREFERRED_ATTEMPT_MS = 4000;
 const STAGGER_SPAN_MS = 1000;
 /** An attempt without a welcome is replaced after this long, which bounds the backoff of TCP's retransmissions. */
 const ATTEMPT_TIMEOUT_MS = 8000;
+/**
+ * A node that has completed the handshake is probably waiting for an election, which other attempts would only slow.
+ * A fast link joins over 2 s sooner than the reconnect allowance assumes, which covers this further delay.
+ */
+const ELECTION_WAIT_MS = 1000;
 const JOIN_MARGIN_MS = 1000;
 const STANDBY_INTERVAL_MS = 5000;
 const SLOW_HANDSHAKE_MS = 600;
@@ -199,6 +204,7 @@ export class ConnectionPool {
       onOpen: () => {
         this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
         this.#isFastLink = this.#lastHandshakeMs < SLOW_HANDSHAKE_MS;
+        if (this.#isFastLink && this.#nextDialAtMs === this.#staggerEndMs) this.#nextDialAtMs += ELECTION_WAIT_MS;
         connection.send(this.#listener.createJoin());
       },
       onMessage: (message) => this.#handleMessage(connection, message),
