@@ -17,6 +17,9 @@ public final class EndpointSelector {
     /** Further players spread in chunks: large enough to batch, small enough to balance the nodes. */
     static final int CHUNK_PLAYER_COUNT = 256;
 
+    /** Further players load the primary's node so much from other nodes that it gets fewer of their connections. */
+    private static final int EVENLY_SPREAD_PLAYER_COUNT = 4096;
+
     private static final int MIN_ENDPOINT_COUNT = 3;
 
     /** A failed gateway's players spread over this many nodes. Each also costs streams, for players who merely reconnect. */
@@ -54,7 +57,18 @@ public final class EndpointSelector {
             return addFallbacks(leader, replicas, roomId.hashCode(), playerOrdinal);
         }
         long chunkIndex = roomId.hashCode() + (playerOrdinal - COLOCATED_PLAYER_COUNT) / CHUNK_PLAYER_COUNT;
-        return addFallbacks(getCyclic(members, chunkIndex), replicas, chunkIndex, playerOrdinal);
+        Member gateway = getCyclic(members, chunkIndex);
+        if (playerOrdinal >= EVENLY_SPREAD_PLAYER_COUNT && replicas.indexOf(gateway.nodeId()) == 0) {
+            gateway = getCyclic(members, chunkIndex + computePrimaryOffset(chunkIndex, members.size()));
+        }
+        return addFallbacks(gateway, replicas, chunkIndex, playerOrdinal);
+    }
+
+    /** Passes an equal part of the primary's chunks to each other member, so that all have equal loads. 0 keeps the chunk. */
+    private static int computePrimaryOffset(long chunkIndex, int memberCount) {
+        int period = Math.max(ClusterView.REMOTE_PLAYERS_PER_CONNECTION, memberCount - 1);
+        int offset = 1 + Math.floorMod(Math.floorDiv(chunkIndex, memberCount), period);
+        return offset < memberCount ? offset : 0;
     }
 
     private List<String> getReplicas(String roomId) {

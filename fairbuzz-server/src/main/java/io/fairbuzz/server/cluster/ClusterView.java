@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * the lists are immutable. The copy may be stale, so an unknown shard is no proof that the shard does not exist.
  */
 public interface ClusterView {
+    /** Ruling for this many players on other nodes takes a primary's node as long as for one of its own connections. */
+    int REMOTE_PLAYERS_PER_CONNECTION = 16;
+
     /** Returns all shard IDs in ascending order; empty until the cluster has formed. IDs need not be contiguous. */
     List<Integer> getShardIds();
 

@@ -112,7 +112,14 @@ final class PlayerMovePlan {
                                 .mapToDouble(node -> node.member.getWeight())
                                 .sum();
         for (NodeLoad node : nodes.values()) {
-            node.targetCount = (int) (node.member.getWeight() * Math.max(MIN_TARGET_COUNT, TARGET_RATIO * fullShare));
+            // A shard that is larger than a node's share also loads its primary through the other nodes.
+            double surplusCount = node.remoteGroups.stream()
+                            .mapToInt(group -> group.playerCount)
+                            .sum()
+                    - fullShare;
+            double share =
+                    TARGET_RATIO * fullShare - Math.max(0, surplusCount) / ClusterView.REMOTE_PLAYERS_PER_CONNECTION;
+            node.targetCount = (int) (node.member.getWeight() * Math.max(MIN_TARGET_COUNT, share));
         }
     }
 

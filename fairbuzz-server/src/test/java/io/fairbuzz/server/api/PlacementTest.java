@@ -81,9 +81,13 @@ class PlacementTest {
                 .mapToObj(ordinal -> selector.selectEndpoints(ApiServer.ROOM_ID, ordinal))
                 .toList();
         assertThat(endpoints).allMatch(urls -> urls.containsAll(createUrls(1, 2, 3)));
-        assertThat(countValues(endpoints.stream().map(List::getFirst)).values())
-                .hasSize(8)
-                .allSatisfy(count -> assertThat(count).isBetween(12_200L, 13_100L));
+        Map<String, Long> counts = countValues(endpoints.stream().map(List::getFirst));
+        assertThat(counts.remove(endpoints.getFirst().getFirst()))
+                .as("the primary's connections")
+                .isBetween(7_000L, 8_200L);
+        assertThat(counts.values())
+                .hasSize(7)
+                .allSatisfy(count -> assertThat(count).isBetween(12_750L, 13_650L));
         assertThat(endpoints.stream()
                         .filter(urls -> urls.getFirst().contains("n5"))
                         .map(urls -> urls.get(1))

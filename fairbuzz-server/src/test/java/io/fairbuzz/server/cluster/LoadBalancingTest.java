@@ -109,6 +109,15 @@ class LoadBalancingTest {
     }
 
     @Test
+    void givesTheNodeOfALargeRoomsPrimaryFewerConnections() {
+        cluster.runningNodes.keySet().forEach(nodeId -> cluster.addPlayers(nodeId, 0, SHARE));
+
+        cluster.runSeconds(ROUND_SECONDS);
+
+        assertThat(cluster.countPlayers(getLeader(0))).isBetween(500, SHARE / 4);
+    }
+
+    @Test
     void movesNobodyDuringAMassJoin() {
         for (int second = 0; second < 10; second++) {
             cluster.addPlayers(getLeader(0), 0, 1_000);
