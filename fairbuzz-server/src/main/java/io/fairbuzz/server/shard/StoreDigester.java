@@ -6,6 +6,7 @@ import io.fairbuzz.server.storage.RocksStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** Digests one run of a replica's stored values at each checkpoint entry, off the shard's thread. The runs cycle through the store. */
 final class StoreDigester {
@@ -19,9 +20,12 @@ final class StoreDigester {
         return nextAfterKey;
     }
 
-    /** For the shard's thread, which only opens a view of the store. */
-    CompletableFuture<Long> computeDigest(Archive archive, RocksStore store, byte[] afterKey) {
-        return ShardSnapshots.openView(archive, store, DIGEST_THREAD)
+    /** For the shard's thread, which only opens a view of the store. The rest starts after {@code delayMicros}. */
+    CompletableFuture<Long> computeDigest(Archive archive, RocksStore store, byte[] afterKey, long delayMicros) {
+        Executor executor = delayMicros == 0
+                ? DIGEST_THREAD
+                : CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, DIGEST_THREAD);
+        return ShardSnapshots.openView(archive, store, executor)
                 .thenApplyAsync(
                         view -> {
                             try (view) {
