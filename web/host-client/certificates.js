@@ -2,7 +2,8 @@ import { VerificationError } from './errors.js';
 import { computeDigest } from './ruling-digest.js';
 /** @import { Certificate, QuestionId, FullRuling, SigningKeySet } from './api-types.js' */
 
-const COMPACT_JWS_PATTERN = /^([\w-]+)\.([\w-]+)\.([\w-]{86})$/;
+/** The last character of a 64-byte signature has four unused bits, which must be zero. */
+const COMPACT_JWS_PATTERN = /^([\w-]+)\.([\w-]+)\.([\w-]{85}[AQgw])$/;
 
 /**
  * Verifies a certificate without network access.
@@ -17,10 +18,13 @@ export async function verifyCertificate(certificate, keySet, expected) {
   const [, header, payload, signature] = COMPACT_JWS_PATTERN.exec(`${certificate}`.trim()) ?? [];
   if (!signature) throw new VerificationError('certificate is not a compact JWS with an Ed25519 signature');
 
-  const { alg, typ, kid } = decodeJson('header', header);
+  const { alg, typ, kid, crit } = decodeJson('header', header);
   checkField('alg', alg, 'EdDSA');
-  checkField('typ', typ, 'fairbuzz-certificate');
-  const jwk = keySet.keys.find((candidate) => candidate.kid === kid && candidate.crv === 'Ed25519');
+  // `typ` is a media type (RFC 7515, section 4.1.9).
+  if (!/^(application\/)?fairbuzz-certificate$/i.test(typ)) checkField('typ', typ, 'fairbuzz-certificate');
+  if (crit !== undefined)
+    throw new VerificationError(`the header requires unsupported extensions: crit=${JSON.stringify(crit)}`);
+  const jwk = keySet.keys.find((candidate) => isVerificationKey(candidate) && candidate.kid === kid);
   if (!jwk) throw new VerificationError(`keySet has no Ed25519 key with kid=${JSON.stringify(kid)}`);
   const key = await crypto.subtle.importKey('raw', decodeBase64Url(jwk.x), 'Ed25519', false, ['verify']);
   const signedBytes = new TextEncoder().encode(`${header}.${payload}`);
@@ -48,6 +52,18 @@ export async function verifyRuling(certificate, keySet, ruling) {
   for (const [index, { rank }] of ruling.ranking.entries()) checkField(`ranking[${index}].rank`, rank, index + 1);
   checkField('the computed digest', await computeDigest(ruling), claims.digest);
   return claims;
+}
+
+/**
+ * Returns whether `jwk` is an Ed25519 key with an ID, and permits verification (RFC 7517, section 4).
+ * @param {any} jwk
+ */
+function isVerificationKey(jwk) {
+  const { kty, crv, x, kid, use = 'sig', alg = 'EdDSA', key_ops: operations = ['verify'] } = jwk ?? {};
+  const isEd25519 = kty === 'OKP' && crv === 'Ed25519' && typeof x === 'string' && /^[\w-]{43}$/.test(x);
+  const permitsVerification =
+    use === 'sig' && alg === 'EdDSA' && Array.isArray(operations) && operations.includes('verify');
+  return isEd25519 && typeof kid === 'string' && permitsVerification;
 }
 
 /**

@@ -7,8 +7,8 @@ const MAX_BACKOFF_MS = 1000;
 const MAX_TIMEOUT_MS = 86_400_000;
 /** `fetch` opens a connection for each concurrent request. Long polls are exempt, so that they block nothing. */
 const MAX_CONCURRENT_REQUEST_COUNT = 256;
-/** Status 0 stands for no response. 502 and 504 come from a proxy. */
-export const RETRYABLE_STATUSES = [0, 429, 502, 503, 504];
+/** Status 0 stands for no response. 408, 502 and 504 come from a proxy. */
+export const RETRYABLE_STATUSES = [0, 408, 429, 502, 503, 504];
 
 /**
  * @typedef {object} HostClientOptions
@@ -131,9 +131,14 @@ export class RetryingTransport {
     const { code = 'invalid_response', detail = `${url} sent ${JSON.stringify(text.slice(0, 100))}` } = content ?? {};
     return {
       error: new HostApiError(`${method} ${target}`, { status, code, detail, resume_cursor: content?.resume_cursor }),
-      retryAfterMs: 1000 * Number(response.headers.get('retry-after')) || 0,
+      retryAfterMs: parseRetryAfterMs(response.headers.get('retry-after') ?? ''),
     };
   }
+}
+
+/** @param {string} value A number of seconds, or a date in GMT (RFC 9110, section 10.2.3). */
+function parseRetryAfterMs(value) {
+  return (/^\d+$/.test(value) ? 1000 * Number(value) : Date.parse(value.replace(/( GMT)?$/, ' GMT')) - Date.now()) || 0;
 }
 
 /** @param {number} failureCount */

@@ -35,6 +35,27 @@ test('accepts a signed ruling, also with a trailing line end', async () => {
   assert.deepEqual(await verifyRuling(`${createCertificate()}\r\n`, KEY_SET, RULING), CLAIMS);
 });
 
+test('accepts typ as a full media type', async () => {
+  const certificate = createCertificate({ typ: 'application/Fairbuzz-Certificate' });
+  assert.deepEqual(await verifyCertificate(certificate, KEY_SET, RULING), CLAIMS);
+});
+
+test('ignores keys that cannot verify a certificate', async () => {
+  const [key] = KEY_SET.keys;
+  const changes = [
+    { kty: 'EC' },
+    { crv: 'X25519' },
+    { x: '!' },
+    { use: 'enc' },
+    { alg: 'ES256' },
+    { key_ops: ['sign'] },
+  ];
+  const keys = [null, {}, ...changes.map((change) => ({ ...key, ...change }))];
+  await assert.rejects(verifyCertificate(createCertificate(), { keys }, RULING), /no Ed25519 key with kid="k1"/);
+  keys.push({ ...key, key_ops: ['verify'] });
+  assert.deepEqual(await verifyCertificate(createCertificate(), { keys }, RULING), CLAIMS);
+});
+
 test('rejects an altered or foreign certificate', async () => {
   /** @type {[string | undefined, RegExp][]} */
   const cases = [
@@ -43,6 +64,9 @@ test('rejects an altered or foreign certificate', async () => {
     [createCertificate({ kid: 'k2' }), /kid="k2"/],
     [createCertificate({ alg: 'none' }), /alg is "none"/],
     [createCertificate({ typ: 'JWT' }), /typ is "JWT"/],
+    [createCertificate({ b: 1, crit: ['b'] }), /unsupported extensions/],
+    [`${createCertificate()}==`, /not a compact JWS/],
+    [createCertificate().replace(/.$/, (last) => String.fromCharCode(last.charCodeAt(0) + 1)), /not a compact JWS/],
     [createCertificate().slice(3), /header is not/],
     [undefined, /not a compact JWS/],
   ];

@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import { getEventListeners } from 'node:events';
 import { test } from 'node:test';
 import { HostClient } from '../../host-client/index.js';
 import { createProblem, startFakeNode } from './fake-node.js';
@@ -33,6 +34,35 @@ test('waits for Retry-After before it returns to a node', async (context) => {
   await createHost([node]).createRoom();
   assert.ok(performance.now() - startMs >= 990);
   assert.equal(node.requests.length, 2);
+});
+
+for (const date of ['Fri, 31 Dec 2100 23:59:59 GMT', 'Fri Dec 31 23:59:59 2100']) {
+  test(`sends no retry if Retry-After is ${date}`, async (context) => {
+    const node = await startFakeNode(context, () => ({ status: 503, headers: { 'retry-after': date } }));
+    await assert.rejects(createHost([node], { attemptTimeoutMs: 30_000 }).createRoom(), { status: 503 });
+    assert.equal(node.requests.length, 1);
+  });
+}
+
+test('retries status 408, and ignores an invalid or past Retry-After', async (context) => {
+  const values = ['invalid', 'Sun, 06 Nov 1994 08:49:37 GMT'];
+  const node = await startFakeNode(context, (_, index) =>
+    index < values.length ? { status: 408, headers: { 'retry-after': values[index] } } : { body: { room_id: 'r1' } },
+  );
+  assert.deepEqual(await createHost([node]).createRoom(), { room_id: 'r1' });
+});
+
+test('concurrent calls share one listener on their signal, and all abort', async (context) => {
+  const node = await startFakeNode(context, ({ path }) => (path.endsWith('/fast') ? { body: {} } : 'hang'));
+  const host = createHost([node]);
+  const controller = new AbortController();
+  const { signal } = controller;
+  const calls = Promise.allSettled(Array.from({ length: 30 }, () => host.getRoom('slow', { signal })));
+  await host.getRoom('fast', { signal });
+  assert.equal(getEventListeners(signal, 'abort').length, 1);
+  controller.abort('shutdown');
+  assert.deepEqual(await calls, Array(30).fill({ status: 'rejected', reason: 'shutdown' }));
+  assert.equal(getEventListeners(signal, 'abort').length, 0);
 });
 
 for (const { reply, expectedCode } of [
