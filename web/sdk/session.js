@@ -43,8 +43,9 @@ export class Session {
   #emitEvent;
   /** @type {ConnectionPool} */
   #pool;
-  /** @type {SeatStore | undefined} Set by the first welcome. */
+  /** @type {SeatStore | undefined} Set by the first welcome, except for a spectator, who has no seat. */
   #store;
+  #isWelcomed = false;
   /** @type {Round | undefined} */
   round;
   /** @type {RoundSummary | undefined} */
@@ -138,10 +139,11 @@ export class Session {
   /** @param {Messages.Welcome} welcome */
   #handleWelcome(welcome) {
     this.#outbox.flush();
-    if (this.#store) return;
-    this.#store = new SeatStore(welcome, this.#sessionId);
+    if (this.#isWelcomed) return;
+    this.#isWelcomed = true;
+    if (welcome.role !== 'spectator') this.#store = new SeatStore(welcome, this.#sessionId);
     // After a restart of the whole cluster, a new session gets no prompt that would trigger the resend.
-    const saved = this.#store.loadRound();
+    const saved = this.#store?.loadRound();
     if (saved?.submission?.type === 'answer' && !saved.hasReply) this.#outbox.add(saved.submission);
     this.#emitEvent('welcome', welcome);
   }

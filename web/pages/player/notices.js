@@ -44,7 +44,7 @@ const REFUSAL_EXPLANATIONS = {
   late: 'Your connection delivered the answer after the question had closed.',
   exceeds_round_trip: 'Your device reported more time than had passed since the question was sent.',
   window_expired: 'You answered after the time limit.',
-  false_start: 'False start: you pressed sooner than anyone can react to the question.',
+  false_start: 'False start: you pressed too soon after the question appeared.',
   excessive_delay: 'Your connection delayed the answer for longer than this room allows.',
 };
 
@@ -90,16 +90,27 @@ export function describeProgress({ eligible, answer, passCause, refusalReason },
  * @returns {Notice}
  */
 export function describeResult(result, round, playerId) {
-  const { you, winner } = result;
   if (result.voided) return { title: 'Question voided', detail: 'The host cancelled this question. Nobody wins it.' };
-  if (playerId === '') return { title: winner === null ? 'Nobody won this question' : '' };
+  if (playerId === '') return { title: result.winner === null ? 'Nobody won this question' : '' };
+  const notice = describeOwnResult(result, round, playerId);
+  return result.winner === null ? { ...notice, detail: `${notice.detail} Nobody won.` } : notice;
+}
+
+/**
+ * @param {Result} result
+ * @param {RoundSummary | undefined} round
+ * @param {string} playerId
+ * @returns {Notice} It has a `detail`.
+ */
+function describeOwnResult(result, round, playerId) {
+  const { you, winner } = result;
   if (result.disqualified.includes(playerId)) {
     return { title: 'Disqualified', detail: 'The host disqualified you from this question.', severity: 'failure' };
   }
   if (you.status === 'no_answer' || you.eligible === false) return describeMissingAnswer(result, round);
   if (you.status === 'refused') return describeRefusal(you.reason);
 
-  const detail = `You reacted in ${formatDuration(you.reaction_us ?? 0)}.${winner === null ? ' Nobody won.' : ''}`;
+  const detail = `You reacted in ${formatDuration(you.reaction_us ?? 0)}.`;
   if (winner === playerId) return { title: 'You won!', detail, severity: 'success' };
   if (you.correct === false) return { title: 'Wrong answer', detail, severity: 'failure' };
   if (you.status === 'unranked') return { title: PASS_NOTICES.cutoff.title, detail };

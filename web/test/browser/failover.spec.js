@@ -1,5 +1,6 @@
 import { expect } from '@playwright/test';
 import { test } from './support/fixtures.js';
+import { PlayerPage } from './support/player-page.js';
 
 test.afterEach(({ cluster }) => cluster.restartKilledNodes());
 
@@ -44,4 +45,18 @@ test('an answer on a silent connection is delivered through a hedged connection'
   await expect(ada.outcome).toContainText('You won!');
   expect(ada.socketUrls).toHaveLength(2);
   expect((await room.waitForRuling()).ranking.map((entry) => entry.reaction_us)).toEqual(ada.getSentReactionsUs());
+});
+
+test('two tabs with one spectator link both outlast their node', async ({ cluster, room, openPhone }) => {
+  const { tokens } = await room.callApi('POST', 'tokens', { player_ids: ['screen'], role: 'spectator' });
+  const joinUrl = `${cluster.nodes[0].http_url}/play#token=${tokens[0].token}`;
+  const first = await openPhone(joinUrl);
+  const second = await (await PlayerPage.create(await first.page.context().newPage())).joinRoom(joinUrl);
+
+  cluster.killNode(cluster.nodes[0]);
+  for (const screen of [first, second]) {
+    await expect.poll(() => screen.receivedMessages.filter(({ type }) => type === 'welcome').length).toBeGreaterThan(1);
+  }
+  await room.openQuestion();
+  for (const screen of [first, second]) await expect(screen.outcome).toContainText('Nobody won this question');
 });

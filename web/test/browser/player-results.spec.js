@@ -123,14 +123,14 @@ test('a false start, a pass and an expired time limit are told apart', async ({ 
   await room.openQuestion({ min_reaction_ms: 50_000 });
   await ada.tapBuzzer(0);
   await room.waitForRuling();
-  await expect(ada.outcome).toContainText('False start');
+  await expect(ada.outcome).toContainText(/False start.*Nobody won/);
   await room.openQuestion();
   await ada.tapButton('Pass');
   await room.waitForRuling();
-  await expect(ada.outcome).toContainText('You passed');
+  await expect(ada.outcome).toContainText(/You passed.*Nobody won/s);
   await room.openQuestion({ answer_window_ms: 200 });
   await room.waitForRuling();
-  await expect(ada.outcome).toContainText('Time ran out');
+  await expect(ada.outcome).toContainText(/Time ran out.*Nobody won/s);
 });
 
 test('a player takes the seat back from another device', async ({ room, joinPlayer }) => {

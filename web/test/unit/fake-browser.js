@@ -42,9 +42,10 @@ class FakeSocket extends EventTarget {
     this.dispatchEvent(new Event('open'));
   }
 
-  acceptJoin({ nextMs = 60_000, endpoints = ENDPOINTS } = {}) {
+  /** @param {{nextMs?: number, endpoints?: string[], role?: string}} options */
+  acceptJoin({ nextMs = 60_000, endpoints = ENDPOINTS, role } = {}) {
     this.completeHandshake();
-    this.deliver({ type: 'welcome', room_id: 'room', player_id: 'ada', endpoints });
+    this.deliver({ type: 'welcome', room_id: 'room', player_id: 'ada', endpoints, role });
     this.deliver({ type: 'ping', id: 1, next_ms: nextMs });
     return this;
   }
@@ -177,9 +178,9 @@ export class FakeBrowser {
 
   /**
    * Starts a session, welcomes it and records its events.
-   * @param {Partial<PlayerOptions> & {nextMs?: number}} options
+   * @param {Partial<PlayerOptions> & {nextMs?: number, role?: string}} options
    */
-  joinPlayer({ nextMs, ...options } = {}) {
+  joinPlayer({ nextMs, role, ...options } = {}) {
     const player = joinRoom({ token: 'token', endpoints: ENDPOINTS, ...options });
     /** @type {{[Name in keyof PlayerEvents]: PlayerEvents[Name][]}} */
     const events = {
@@ -198,7 +199,7 @@ export class FakeBrowser {
     for (const [name, payloads] of /** @type {[keyof PlayerEvents, unknown[]][]} */ (Object.entries(events))) {
       player.on(name, (payload) => payloads.push(payload));
     }
-    return { player, events, socket: this.getLastSocket().acceptJoin({ nextMs }) };
+    return { player, events, socket: this.getLastSocket().acceptJoin({ nextMs, role }) };
   }
 
   /**

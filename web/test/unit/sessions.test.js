@@ -88,3 +88,18 @@ for (const cause of ['declined', 'window', 'cutoff']) {
     assert.deepEqual([events.pass[0].cause, reloaded.player.getRound(1)?.passCause], [cause, cause]);
   });
 }
+
+test('a spectator reconnects after another tab joined with its token, and replaces no player', (context) => {
+  const browser = new FakeBrowser(context);
+  const sessions = [
+    browser.joinPlayer(),
+    browser.joinPlayer({ role: 'spectator' }),
+    browser.joinPlayer({ role: 'spectator' }),
+  ];
+  for (const { player, socket, events } of sessions) {
+    socket.closeFromServer();
+    browser.advanceTime(300);
+    browser.getLastSocket().acceptJoin({ role: events.welcome[0].role });
+    assert.deepEqual([player.state, events.welcome.length], ['connected', 1]);
+  }
+});

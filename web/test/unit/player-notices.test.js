@@ -1,0 +1,27 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { describeResult } from '../../pages/player/notices.js';
+
+/** @type {Record<string, {you: object, round?: object, disqualified?: string[]}>} */
+const CASES = {
+  silent: { you: { status: 'no_answer' } },
+  passing: { you: { status: 'no_answer', passed: true }, round: { passCause: 'declined' } },
+  'timed-out': { you: { status: 'no_answer', passed: true }, round: { passCause: 'window' } },
+  'cut-off': { you: { status: 'no_answer', passed: true }, round: { passCause: 'cutoff' } },
+  late: { you: { status: 'no_answer' }, round: { answer: {} } },
+  excluded: { you: { status: 'no_answer', eligible: false } },
+  refused: { you: { status: 'refused', reason: 'false_start' } },
+  wrong: { you: { status: 'ranked', rank: 1, correct: false } },
+  unranked: { you: { status: 'unranked' } },
+  disqualified: { you: { status: 'ranked', rank: 1 }, disqualified: ['ada'] },
+};
+
+for (const [name, { you, round, disqualified = [] }] of Object.entries(CASES)) {
+  test(`the ${name} player is told once that nobody won, and only if that is so`, () => {
+    for (const winner of [null, 'bo']) {
+      const result = /** @type {any} */ ({ you, winner, disqualified, voided: false });
+      const { detail = '' } = describeResult(result, /** @type {any} */ (round), 'ada');
+      assert.match(detail, winner === null ? /^[A-Z][^N]+\. Nobody won\.$/ : /^[A-Z][^N]+\.$/);
+    }
+  });
+}
