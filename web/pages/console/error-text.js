@@ -15,13 +15,16 @@ const EXPLANATIONS = {
   room_read_only:
     'This room was restored from a backup and takes no more players or questions. Create a new room to play.',
   not_in_backup: 'This data is missing, because the cluster was restored from an older backup.',
-  body_differs: 'Another host opened a question first. Yours was not sent, and is still in the form.',
+  body_differs: 'Another question opened first. This one was not sent, and is still in the form.',
   previous_question_open: 'The previous question is still open. Wait for its result, or void it.',
   question_open: 'A question is still open. Wait for its result, or void it.',
   player_not_found: 'That player took no part in this question.',
   too_many_judgements: 'This question has reached the limit of disqualifications. Void it instead.',
   too_large: 'The question is too long. Shorten its text or remove some choices.',
 };
+
+/** A write whose outcome is unknown. Its message says what the user can do. */
+export class UnconfirmedWriteError extends Error {}
 
 /**
  * Returns a sentence for a person who does not know the API.
@@ -37,5 +40,17 @@ export function describeError(error) {
  * @param {unknown} error
  */
 export function isTransientError(error) {
+  if (error instanceof UnconfirmedWriteError) return true;
   return error instanceof HostApiError && (error.status === 0 || error.status === 429 || error.status > 500);
+}
+
+/**
+ * Returns whether a write that failed with `error` may have taken effect.
+ * @param {unknown} error
+ */
+export function isOutcomeUnknown(error) {
+  return (
+    isTransientError(error) ||
+    (error instanceof HostApiError && ['internal_error', 'invalid_response'].includes(error.code))
+  );
 }

@@ -1,7 +1,7 @@
 import { HostApiError } from '../../host-client/errors.js';
 import { addAction, createActionButton } from '../console/actions.js';
 import { isLoopbackUrl } from '../console/cluster-connection.js';
-import { describeError } from '../console/error-text.js';
+import { describeError, isOutcomeUnknown } from '../console/error-text.js';
 import { createBadge, createElement, createUserText, getElement, setText, updateChildren } from '../shared/dom.js';
 import { showDialog } from './dialog.js';
 import { createLinkElement } from './join-links.js';
@@ -147,10 +147,8 @@ export class PlayerPanel {
       );
       this.#context.refreshView();
     } catch (error) {
-      setText(
-        this.#inviteAlert,
-        `${this.#inviteAlert.textContent}“${name}” was not invited. ${describeError(error)}\n`,
-      );
+      const result = isOutcomeUnknown(error) ? 'is invited only if listed below' : 'was not invited';
+      setText(this.#inviteAlert, `${this.#inviteAlert.textContent}“${name}” ${result}. ${describeError(error)}\n`);
     }
   }
 

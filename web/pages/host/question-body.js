@@ -1,7 +1,7 @@
-import { parseText } from './text-input.js';
+import { parseChoices } from './choice-list.js';
+import { normalizeText } from './text-input.js';
 
 const BUZZER_TRAILING_MS = 1000;
-const MAX_CHOICE_BYTES = 128;
 
 /** @typedef {Record<string, string>} QuestionDraft The question form's values by field name. */
 
@@ -11,18 +11,11 @@ const MAX_CHOICE_BYTES = 128;
  * @throws {RangeError} If a choice is empty or too long to be sent as an answer.
  */
 export function createQuestionBody(draft) {
-  const lines = draft.choices
-    .split(/[\r\n]/)
-    .map((line) => line.trim())
-    .filter((line) => line !== '');
-  const choices = lines.map((line, index) =>
-    parseText(`Choice ${index + 1}`, line.replace(/^\*/, ''), MAX_CHOICE_BYTES),
-  );
-  const correctChoices = choices.filter((_, index) => lines[index].startsWith('*'));
+  const choices = parseChoices(draft.choices);
   return {
     prompt: { text: draft.text.trim(), choices: listDistinct(choices) },
     answer_window_ms: Math.round(Number(draft.window_s) * 1000),
-    correct_choices: listDistinct(correctChoices),
+    correct_choices: listDistinct(choices.filter((choice) => choice.isCorrect)),
     close_after: draft.mode === 'fastest' ? { answer_count: 1, trailing_ms: BUZZER_TRAILING_MS } : undefined,
   };
 }
@@ -34,10 +27,16 @@ export function createQuestionBody(draft) {
  */
 export function listWarnings({ prompt, correct_choices }, connectedPlayerCount) {
   const warnings = [];
-  if (prompt.text === '') warnings.push('The question has no text.');
+  if (normalizeText(prompt.text) === '') warnings.push('The question has no text.');
   if (prompt.choices && !correct_choices) {
     warnings.push(
       'No choice is marked as correct, so the fastest answer wins, whatever it is. Put * before the correct one.',
+    );
+  }
+  const [correctCount, choiceCount] = [correct_choices?.length ?? 0, prompt.choices?.length ?? 0];
+  if (correctCount > Math.max(1, choiceCount / 2)) {
+    warnings.push(
+      `${correctCount} of the ${choiceCount} choices are marked as correct. Put * only before a correct one.`,
     );
   }
   if (prompt.choices?.length === 1) warnings.push('There is only one choice. Put each choice on its own line.');
@@ -47,9 +46,9 @@ export function listWarnings({ prompt, correct_choices }, connectedPlayerCount) 
 }
 
 /**
- * @param {string[]} values
- * @returns {string[] | undefined} `undefined` if `values` is empty.
+ * @param {{text: string}[]} choices
+ * @returns {string[] | undefined} `undefined` if `choices` is empty.
  */
-function listDistinct(values) {
-  return values.length > 0 ? [...new Set(values)] : undefined;
+function listDistinct(choices) {
+  return choices.length > 0 ? [...new Set(choices.map((choice) => choice.text))] : undefined;
 }

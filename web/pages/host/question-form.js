@@ -1,8 +1,12 @@
-import { addAction } from '../console/actions.js';
+import { addAction, showError } from '../console/actions.js';
+import { UnconfirmedWriteError, isOutcomeUnknown } from '../console/error-text.js';
 import { loadTabValue, saveTabValue } from '../console/tab-state.js';
-import { getElement } from '../shared/dom.js';
+import { getElement, updateChildren } from '../shared/dom.js';
+import { createChoiceItem } from './choice-item.js';
+import { parseChoices } from './choice-list.js';
 import { showDialog } from './dialog.js';
 import { createQuestionBody, listWarnings } from './question-body.js';
+import { QuestionOpener } from './question-opener.js';
 /** @import { Room } from '../../host-client/index.js' */
 /** @import { QuestionDraft } from './question-body.js' */
 /** @import { RoomContext } from './room-view.js' */
@@ -10,16 +14,24 @@ import { createQuestionBody, listWarnings } from './question-body.js';
 /** The form for a room's next question. Its draft outlives a reload. */
 export class QuestionForm {
   #context;
+  #onOpened;
+  #opener;
   #draftName;
   #form = /** @type {HTMLFormElement} */ (getElement('question-form'));
   #openButton = /** @type {HTMLButtonElement} */ (getElement('open-question'));
+  #preview = getElement('choice-preview');
+  #alert = getElement('question-error');
   #defaults = this.#readDraft();
-  #lastQuestion = 0;
   #connectedPlayerCount = 0;
 
-  /** @param {RoomContext} context */
-  constructor(context) {
+  /**
+   * @param {RoomContext} context
+   * @param {() => void} onOpened Called once a submitted question is displayed, unless the host is typing the next one.
+   */
+  constructor(context, onOpened) {
     this.#context = context;
+    this.#onOpened = onOpened;
+    this.#opener = new QuestionOpener(context, (draft) => this.#clearDraft(draft));
     this.#draftName = `draft:${context.roomId}`;
     this.#updateDraft(loadTabValue(this.#draftName) ?? {});
     this.#form.addEventListener('input', () => this.#updateDraft({}));
@@ -32,26 +44,40 @@ export class QuestionForm {
    * @param {Room} room
    * @param {number} connectedPlayerCount
    */
-  showRoom(room, connectedPlayerCount) {
-    this.#lastQuestion = room.last_question;
+  async showRoom(room, connectedPlayerCount) {
     this.#connectedPlayerCount = connectedPlayerCount;
     this.#openButton.disabled = room.question_open;
+    await this.#opener.resolveAttempts(room.last_question);
   }
 
   async #openQuestion() {
     const draft = this.#readDraft();
     const body = createQuestionBody(draft);
-    const question = this.#lastQuestion + 1;
+    const question = this.#opener.nextQuestion;
     const warnings = listWarnings(body, this.#connectedPlayerCount);
     if (warnings.length > 0 && !(await showDialog('Open this question?', warnings, { label: 'Open anyway' }))) return;
-    const { client, roomId, refreshView } = this.#context;
     this.#openButton.disabled = true;
-    await client.openQuestion(roomId, question, body);
+    try {
+      await this.#opener.openQuestion({ question, draft, body });
+    } catch (cause) {
+      if (!isOutcomeUnknown(cause)) throw cause;
+      throw new UnconfirmedWriteError(
+        `The server did not confirm question ${question}, but it may have opened. If so, this form clears itself. Trying again cannot ask it twice.`,
+        { cause },
+      );
+    }
+    await this.#context.refreshView();
+    const { text, choices } = this.#readDraft();
+    if (text === this.#defaults.text && choices === '') this.#onOpened();
+  }
+
+  /** @param {QuestionDraft} draft The draft of a question that has opened. */
+  #clearDraft(draft) {
+    showError(undefined, this.#alert);
     // On a slow link, the host may already be typing the next question.
     const { text, choices } = this.#readDraft();
     if (text === draft.text && choices === draft.choices) this.#updateDraft({ text: this.#defaults.text, choices: '' });
     if (this.#form.text.matches(':focus') && text === draft.text) this.#form.text.select();
-    await refreshView();
   }
 
   #readDraft() {
@@ -62,5 +88,15 @@ export class QuestionForm {
   #updateDraft(changes) {
     for (const [name, value] of Object.entries(changes)) this.#form[name].value = value;
     saveTabValue(this.#draftName, this.#readDraft());
+    this.#showPreview();
+  }
+
+  #showPreview() {
+    try {
+      updateChildren(this.#preview, parseChoices(this.#form.choices.value).map(createChoiceItem));
+    } catch (error) {
+      // A line can be invalid while it is being typed. The submission reports one that still is.
+      if (!(error instanceof RangeError)) throw error;
+    }
   }
 }

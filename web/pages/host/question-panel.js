@@ -9,6 +9,7 @@ import {
 } from '../shared/dom.js';
 import { formatDuration, parsePrompt } from '../shared/format.js';
 import { AnswerList } from './answer-list.js';
+import { createChoiceItem } from './choice-item.js';
 import { voidQuestion } from './judgements.js';
 import { describeJudgement, describeVerification, getQuestionText } from './result-text.js';
 /** @import { Outcome, QuestionState, Room } from '../../host-client/index.js' */
@@ -57,17 +58,17 @@ export class QuestionPanel {
   }
 
   scrollIntoView() {
-    this.#heading.scrollIntoView({ block: 'nearest' });
+    const { top } = this.#heading.getBoundingClientRect();
+    // The result will need the room below the heading.
+    if (top < 0 || top > innerHeight / 3) this.#heading.scrollIntoView();
   }
 
   /** @param {QuestionState} state */
   #createHeading(state) {
     const { question, body, open, outcome } = state;
     const attributes = { class: 'text-button write-control', 'aria-label': `Void question ${question}` };
-    const choices = parsePrompt(body?.prompt ?? '').choices.map((choice) =>
-      body?.correct_choices?.includes(choice)
-        ? createElement('li', { 'data-severity': 'success' }, '✓ ', createUserText(choice))
-        : createElement('li', {}, createUserText(choice)),
+    const choices = parsePrompt(body?.prompt ?? '').choices.map((text) =>
+      createChoiceItem({ text, isCorrect: body?.correct_choices?.includes(text) }),
     );
     return [
       createElement(

@@ -58,10 +58,15 @@ export function createRoom(client, isInRoom) {
   const date = new Date().toLocaleString('en', { dateStyle: 'medium', timeStyle: 'short' });
   const input = createElement('input', { required: '', value: `Quiz, ${date}`, dir: 'auto' });
   const warning = 'You will leave the current quiz. Its players stay there, and you can return to it under All rooms.';
+  // A repetition after a lost reply must return the same room. The server refuses a key with another name.
+  let request = { name: '', idempotency_key: '' };
   return showDialog('New room', [...(isInRoom ? [warning] : []), createElement('label', {}, 'Room name', input)], {
     label: 'Create room',
     action: async () => {
-      const { room_id } = await client.createRoom({ name: parseText('The name', input.value, MAX_ROOM_NAME_BYTES) });
+      const name = parseText('The name', input.value, MAX_ROOM_NAME_BYTES);
+      if (name !== request.name)
+        request = { name, idempotency_key: crypto.getRandomValues(new Uint32Array(4)).join('-') };
+      const { room_id } = await client.createRoom(request);
       location.hash = `${new URLSearchParams({ room_id })}`;
     },
   });

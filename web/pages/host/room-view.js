@@ -44,7 +44,7 @@ export class RoomView {
     this.#poller = new Poller(connection, () => this.#refreshRoom(), signal);
     this.#context = { client: connection.client, roomId, refreshView: () => this.#poller.refreshNow() };
     this.#joinLinks = new JoinLinks(connection, roomId);
-    this.#questionForm = new QuestionForm(this.#context);
+    this.#questionForm = new QuestionForm(this.#context, () => this.#questionPanel.scrollIntoView());
     this.#questionPanel = new QuestionPanel(this.#context, signal);
     this.#history = new QuestionHistory(this.#context, () => this.#questionPanel.scrollIntoView());
     this.#playerPanel = new PlayerPanel(this.#context, this.#joinLinks);
@@ -68,8 +68,8 @@ export class RoomView {
     this.#panels.classList.toggle('closed', room.closed);
     this.#screenButton.hidden = this.#closeButton.hidden = room.closed;
     this.#poller.intervalMs = room.question_open ? OPEN_QUESTION_POLL_INTERVAL_MS : IDLE_POLL_INTERVAL_MS;
-    this.#questionForm.showRoom(room, connectedCount);
     await Promise.all([
+      this.#questionForm.showRoom(room, connectedCount),
       this.#playerPanel.showPlayers(room),
       this.#history.refreshQuestions(room.last_question).then((state) => this.#questionPanel.showQuestion(state, room)),
     ]);

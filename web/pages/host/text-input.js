@@ -1,7 +1,16 @@
 const MAX_PLAYER_ID_BYTES = 64;
 
+/** With the characters that are drawn as a gap: Hangul fillers, the blank Braille pattern and the null notehead. */
+const BLANK_RUN = /[\s\p{Cc}\u115f\u1160\u3164\uffa0\u2800\u{1d159}]+/gu;
+/** With lone surrogates, annotation marks and the placeholder of a pasted image. */
+const INVISIBLE_CHARACTER = /[\p{Default_Ignorable_Code_Point}\p{Cs}\ufff9-\ufffc]/gu;
+/** Joiners, variation selectors, tags and direction marks: invisible, but emoji and many scripts need them. */
+const SHAPING_RUN = /[\p{Join_Control}\p{Variation_Selector}\u{e0020}-\u{e007f}\u061c\u180e\u200e\u200f]+/u;
+/** They have no effect at the start of a word, or after an ASCII letter. */
+const UNNEEDED_SHAPING_RUN = new RegExp(`(^|[ A-Za-z])${SHAPING_RUN.source}`, 'gu');
+
 /**
- * Returns `input` in NFC, with each run of white space or control characters as one space.
+ * Returns `input` as `normalizeText` does.
  * @param {string} subject The start of an error message, such as "The name".
  * @param {string} input
  * @param {number} maxByteCount
@@ -21,22 +30,43 @@ export function parseText(subject, input, maxByteCount) {
 /**
  * @param {string} input
  * @param {string[]} existingIds
- * @throws {RangeError} If the name is no valid player ID, or differs from an existing one only in case or spacing.
+ * @throws {RangeError} If the name is no valid player ID, or has the comparison key of an existing one.
  */
 export function parsePlayerName(input, existingIds) {
   const name = parseText('The name', input, MAX_PLAYER_ID_BYTES);
-  if (/^\.+$/.test(name)) throw new RangeError('The name cannot consist of dots only.');
-  const duplicate = existingIds.find((playerId) => normalizeText(playerId).toLowerCase() === name.toLowerCase());
+  if (!/[^\p{M}\p{Cf} ]/u.test(name)) throw new RangeError('The name cannot be blank.');
+  const key = createComparisonKey(name);
+  if (/^[. ]+$/.test(key)) throw new RangeError('The name cannot consist of dots only.');
+  const duplicate = existingIds.find((playerId) => createComparisonKey(playerId) === key);
   if (duplicate !== undefined) {
     throw new RangeError(`“${duplicate}” is already in this room. Add an initial to tell the two players apart.`);
   }
   return name;
 }
 
-/** @param {string} text */
-function normalizeText(text) {
+/**
+ * Returns `text` in NFC, without the invisible characters that it does not need, and with each run of blank ones as one
+ * space.
+ * @param {string} text
+ */
+export function normalizeText(text) {
   return text
-    .normalize()
-    .replace(/[\s\p{Cc}]+/gu, ' ')
-    .trim();
+    .replaceAll('\ufeff', '') // It has no width, but \s matches it.
+    .replace(BLANK_RUN, ' ')
+    .replace(INVISIBLE_CHARACTER, (character) => (SHAPING_RUN.test(character) ? character : ''))
+    .replace(UNNEEDED_SHAPING_RUN, '$1')
+    .replace(BLANK_RUN, ' ')
+    .trim()
+    .normalize();
+}
+
+/**
+ * Returns equal keys for texts that differ only in case, invisible characters, the width of a gap, or compatibility
+ * forms such as ligatures and full-width letters.
+ * @param {string} text
+ */
+export function createComparisonKey(text) {
+  // The three conversions also equate "ẞ", "ß" and "ss", and both forms of sigma.
+  const folded = text.normalize('NFKD').toLowerCase().toUpperCase().toLowerCase();
+  return normalizeText(folded).replace(INVISIBLE_CHARACTER, '').normalize();
 }

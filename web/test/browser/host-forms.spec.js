@@ -1,6 +1,7 @@
 import { expect } from '@playwright/test';
-import { checkLayout, test } from './support/fixtures.js';
+import { checkLayout, PHONE_VIEWPORT, test } from './support/fixtures.js';
 import { HostPage } from './support/host-page.js';
+import { joinScriptedPlayers } from './support/scripted-players.js';
 
 test('a wrong API key does not sign in', async ({ host, page, cluster }) => {
   await page.goto(`${cluster.nodes[0].http_url}/#api_key=wrong`);
@@ -31,7 +32,7 @@ test('a new room needs a confirmation, and double clicks create one', async ({ h
   await page.getByRole('button', { name: 'Create room' }).dblclick();
   await expect(page.getByRole('heading', { level: 1 })).toHaveText(name);
   await page.getByRole('link', { name: 'All rooms' }).click();
-  await expect(page.getByRole('link', { name })).toHaveCount(1);
+  await expect(page.locator('#rooms').getByRole('link', { name })).toHaveCount(1);
   await checkLayout(page, 'host-rooms');
 });
 
@@ -127,7 +128,47 @@ test('two host pages that submit together open one question, and the other keeps
   await expect(hosts[0].panel).toContainText('First host');
   await hosts[1].clickButton('Open anyway');
 
-  await expect(hosts[1].page.getByRole('alert')).toContainText('Another host opened a question first');
+  await expect(hosts[1].page.getByRole('alert')).toContainText('Another question opened first');
   await expect(hosts[1].questionText).toHaveValue('Second host');
   expect((await room.fetchStatus()).last_question).toBe(1);
+});
+
+test('a zero-width space makes neither a name nor a second player', async ({ host, page, room }) => {
+  await host.openRoom(room.getHostUrl());
+  await host.invitePlayer('\u200b');
+  await expect(page.getByRole('alert')).toHaveText('The name cannot be blank.');
+  await host.invitePlayer('Ada\u200b');
+  await host.invitePlayer('A\u200bda');
+  await expect(page.getByRole('alert')).toContainText('“Ada” is already in this room');
+  expect((await room.callApi('GET', 'players')).players).toMatchObject([{ player_id: 'Ada' }]);
+});
+
+test('on a phone, a pasted bullet list is previewed, and the countdown and the result are in view', async ({
+  host,
+  page,
+  context,
+  room,
+}) => {
+  await page.setViewportSize(PHONE_VIEWPORT);
+  await joinScriptedPlayers(context, room, [{ playerId: 'Silent' }]);
+  await host.openRoom(room.getHostUrl());
+  await host.questionText.fill('What is the capital of Australia?');
+  await host.choices.fill('* Sydney\n* *Canberra\n* Perth');
+  await expect(page.locator('#choice-preview li')).toHaveText(['Sydney', '✓ Canberra', 'Perth']);
+  await page.getByLabel('Time limit').press('Control+a');
+  await page.keyboard.type('120');
+  await checkLayout(page, 'host-phone-form');
+  await host.clickButton('Open question');
+
+  const countdown = page.locator('#question-progress');
+  await expect(countdown).toBeInViewport({ ratio: 0.99 });
+  await expect(host.panel.getByRole('heading', { name: 'Australia' })).toBeInViewport();
+  expect((await room.callApi('GET', 'questions/1')).body.correct_choices).toEqual(['Canberra']);
+  await room.callApi('PUT', 'questions/1/void', { reason: 'test' });
+  await expect(host.verdict).toBeInViewport({ ratio: 0.99 });
+
+  await page.evaluate(() => scrollTo(0, 0));
+  await room.callApi('PUT', 'questions/2', { prompt: 'From another host', answer_window_ms: 120_000 });
+  await expect(countdown).toBeInViewport({ ratio: 0.99 });
+  await checkLayout(page, 'host-phone-countdown');
 });

@@ -88,7 +88,7 @@ test('a network outage loses no player or draft, and its messages go away afterw
   await page.route('**/v1/**', (route) => route.abort());
   await host.clickButton('Open question');
   await expect(host.notices).toContainText('may be out of date');
-  await expect(page.getByRole('alert')).toContainText('No response from the server');
+  await expect(page.getByRole('alert')).toContainText('The server did not confirm question 1');
 
   await page.unrouteAll();
   await expect(host.notices).toBeEmpty();
