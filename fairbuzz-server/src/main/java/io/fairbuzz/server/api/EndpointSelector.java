@@ -84,8 +84,8 @@ public final class EndpointSelector {
         Candidates candidates = new Candidates();
         candidates.addMember(gateway);
         if (gateway != null && gateway.isAvailable()) {
-            candidates.addMember(
-                    selectFirstFallback(gateway, rotation + gateway.nodeId().hashCode(), playerIndex));
+            candidates.addMember(selectFirstFallback(
+                    gateway, replicas, rotation + gateway.nodeId().hashCode(), playerIndex));
         }
         for (int index = 0; index < replicas.size(); index++) {
             candidates.addMember(cluster.findMember(getCyclic(replicas, rotation + index)));
@@ -95,15 +95,17 @@ public final class EndpointSelector {
         return candidates.getUrls(cluster.getFallbackEndpoints(rotation));
     }
 
-    private @Nullable Member selectFirstFallback(Member gateway, long seed, long playerIndex) {
+    private @Nullable Member selectFirstFallback(Member gateway, List<String> replicas, long seed, long playerIndex) {
         List<Member> members = cluster.getAvailableMembers();
         int roomOffset = new SplittableRandom(seed).nextInt(FALLBACK_NODE_COUNT);
         int playerOffset = Math.floorMod(playerIndex, ROOM_FALLBACK_NODE_COUNT);
         int firstIndex = new SplittableRandom(gateway.nodeId().hashCode()).nextInt(1 << 30)
                 + (roomOffset + playerOffset) % FALLBACK_NODE_COUNT;
+        // The replicas need their CPU time for the election, unless too few other nodes would share the handshakes.
+        List<String> excluded = members.size() > ROOM_FALLBACK_NODE_COUNT + replicas.size() ? replicas : List.of();
         for (long offset = 0; offset < members.size(); offset++) {
             Member member = getCyclic(members, firstIndex + offset);
-            if (!member.machine().equals(gateway.machine())) {
+            if (!member.machine().equals(gateway.machine()) && !excluded.contains(member.nodeId())) {
                 return member;
             }
         }

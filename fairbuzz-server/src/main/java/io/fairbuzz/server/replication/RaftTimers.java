@@ -56,13 +56,14 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
 
     /**
      * The task itself checks how long the leader has been silent. Running it when that silence reaches the timeout,
-     * instead of periodically, starts an election after one timeout rather than up to two.
+     * instead of periodically, starts an election after one timeout rather than up to two. After a known crash the
+     * jitter is short, because the leader cannot return, and {@link CandidacyDelay} breaks ties.
      */
     @Override
     public Timer getElectionTimer(boolean shared, String name) {
         RaftNode node = STARTING_NODE.get();
         return new FailureTimer(_ -> Math.max(0, node.getMillisUntilLeaderExpiry())
-                + ThreadLocalRandom.current().nextLong(10, 150));
+                + ThreadLocalRandom.current().nextLong(10, node.hasRecentLeaderCrash() ? 30 : 150));
     }
 
     /** Retries a split vote quickly, and backs off until the timeout also fits slow disks and networks. */

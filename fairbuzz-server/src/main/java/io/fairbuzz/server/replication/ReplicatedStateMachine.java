@@ -37,6 +37,9 @@ public interface ReplicatedStateMachine {
     /** The leadership ended. Entries appended in it may still commit. */
     void onLeaderStop();
 
+    /** This follower has lost its leader, and may soon lead. */
+    default void onLeaderLoss() {}
+
     /**
      * Writes the state after exactly the entries passed to {@link #apply} so far into the existing, empty {@code
      * directory}, as regular files that are never modified afterward (hard links are fine). The caller fsyncs them.

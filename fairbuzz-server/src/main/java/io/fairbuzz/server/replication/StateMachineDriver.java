@@ -253,6 +253,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     @Override
     public void onStopFollowing(LeaderChangeContext change) {
         leader = null;
+        runOrHalt("prepare for an election", stateMachine::onLeaderLoss);
     }
 
     @Override

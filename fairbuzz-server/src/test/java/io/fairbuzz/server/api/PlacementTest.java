@@ -69,6 +69,15 @@ class PlacementTest {
                 .allMatch(count -> count < 250);
     }
 
+    @Test
+    void usesNoReplicaAsTheFirstFallbackAmongTwelveNodes() {
+        IntStream.rangeClosed(9, 12).forEach(index -> cluster.putNode("n" + index, true));
+
+        assertThat(countFirstFallbacks(() -> RoomIds.createRoomId(1, random)).keySet())
+                .hasSize(9)
+                .doesNotContainAnyElementsOf(createUrls(1, 2, 3));
+    }
+
     private Map<String, Long> countFirstFallbacks(Supplier<String> roomIds) {
         return countValues(Stream.generate(roomIds)
                 .limit(4000)

@@ -10,17 +10,25 @@ class CandidacyDelayTest {
     @Test
     void coversTheCandidatesVoteWrite() {
         assertThat(delay.isActive(0)).isFalse();
-        delay.recordPreVoteGrant(2, 400, 1000);
+        delay.recordPreVoteGrant("b", 2, 400, 1000);
         assertThat(delay.isActive(1549)).isTrue();
         assertThat(delay.isActive(1550)).isFalse();
     }
 
     @Test
+    void lowerIdWinsATieUntilTheDelayEnds() {
+        delay.recordPreVoteGrant("b", 2, 0, 1000);
+        assertThat(delay.losesTie("a", 1001)).isFalse();
+        assertThat(delay.losesTie("c", 1001)).isTrue();
+        assertThat(delay.losesTie("c", 1150)).isFalse();
+    }
+
+    @Test
     void appliesOnceInEachTerm() {
-        delay.recordPreVoteGrant(2, 0, 1000);
-        delay.recordPreVoteGrant(2, 0, 1100);
+        delay.recordPreVoteGrant("b", 2, 0, 1000);
+        delay.recordPreVoteGrant("b", 2, 0, 1100);
         assertThat(delay.isActive(1150)).isFalse();
-        delay.recordPreVoteGrant(3, 0, 1200);
+        delay.recordPreVoteGrant("b", 3, 0, 1200);
         assertThat(delay.isActive(1250)).isTrue();
     }
 }
