@@ -20,6 +20,12 @@
 const DEFAULT_ROOM_SETTINGS = { min_allowance_ms: 1000, max_link_delay_ms: 3000 };
 
 export const RECONNECT_ALLOWANCE_MS = 8200;
+
+/** As docs/guarantees.md states it. @param {{min_allowance_ms: number}} roomSettings */
+export function getReconnectAllowanceMs({ min_allowance_ms }) {
+  return Math.min(RECONNECT_ALLOWANCE_MS + 4 * Math.max(0, min_allowance_ms - 1000), 12_200);
+}
+
 /** A buzzer question may stop collecting this long after the leading reaction. */
 export const MAX_COLLECTION_MS = 1000;
 

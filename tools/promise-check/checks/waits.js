@@ -1,5 +1,5 @@
 // W1 and W2: how long a question may stay open, as docs/guarantees.md states it.
-import { getFrames, getRoundFrames, getStampedAnswers, isExcluded, RECONNECT_ALLOWANCE_MS } from './model.js';
+import { getFrames, getReconnectAllowanceMs, getRoundFrames, getStampedAnswers, isExcluded } from './model.js';
 
 /** @import {Check, Model, Round} from './model.js' */
 
@@ -43,7 +43,8 @@ export const WAIT_CHECKS = [
         const { name, body, roomId, openSeenAt, rulingSeenAt } = round;
         const notices = getRoundFrames(round, 'cutoff');
         const cutoffMs = Math.min(body.answer_window_ms, ...notices.map(({ frame }) => frame.cutoff_us / 1000));
-        const maxWaitMs = model.roomSettings.get(roomId).max_link_delay_ms + 2 * RECONNECT_ALLOWANCE_MS;
+        const settings = model.roomSettings.get(roomId);
+        const maxWaitMs = settings.max_link_delay_ms + 2 * getReconnectAllowanceMs(settings);
         const waitMs = Math.round(rulingSeenAt - openSeenAt - cutoffMs);
         const index = Math.min(1, model.getFaults(round).length);
         longestWaitsMs[index] = Math.max(longestWaitsMs[index], waitMs);

@@ -1,6 +1,6 @@
 // The rows of the table of waits in docs/guarantees.md.
 import assert from 'node:assert/strict';
-import { RECONNECT_ALLOWANCE_MS } from '../checks/model.js';
+import { getReconnectAllowanceMs } from '../checks/model.js';
 import { Host } from '../host.js';
 import { readClock, sleep } from '../time.js';
 import { Game, SHORT_ALLOWANCE } from './game.js';
@@ -9,6 +9,7 @@ import { Game, SHORT_ALLOWANCE } from './game.js';
 
 const WINDOW_MS = 300;
 const DEADLINE_MS = WINDOW_MS + SHORT_ALLOWANCE.max_link_delay_ms;
+const RECONNECT_ALLOWANCE_MS = getReconnectAllowanceMs(SHORT_ALLOWANCE);
 const MAX_SERVICE_LAG_MS = 1500;
 
 /**
