@@ -60,7 +60,10 @@ undisturbed p99 was higher, and they marked five or six nodes as slow, against o
 rounds after, which misses the goal of 1.25 times; the run ended before the third. One server lost 1.8 s to the hypervisor in
 both rounds, and its restart had reset its slow mark. The node that restarted last led a third of the second round's tail. Of
 21,000 rulings, 24 took over 4 s, and one 25 s. That question was open when its primary began to stop; probably a draining node
-pauses the wait for a lost player, while its handover waits up to 15 s for that question.
+pauses the wait for a lost player, while its handover waits up to 15 s for that question. The code has both rules, and the new
+primary's allowance adds about 9 s; the case was not reproduced. Two remedies were not built. Accepting joins until the handover
+would leave players unmoved if a supervisor kills the node early. Running the allowance during the drain would drop the rule that
+one endpoint of the player is known to work.
 
 The generator creates rooms empty, and then their tokens. The busiest node had at most 1.08 times its share before round 1
 and 1.03 before round 2; with 250,000 players on 64 servers, 1.12 and 1.02, and then under 0.1% of the players were remote.
