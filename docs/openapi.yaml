@@ -4,8 +4,9 @@ info:
   version: 0.3.0
   description: >-
     Every node serves every route, and a write returns once it is durable. A request body is one JSON object of at most
-    1 MiB. An unknown field gets 400, and null or an empty list in an optional field means absent. String lengths are in
-    bytes of UTF-8. A list ends only with a null next. protocol.md describes rulings, evidence, the feed and the
+    1 MiB. An unknown field gets 400, and null or an empty list in an optional field means absent, except that an empty
+    allowed_players allows nobody. String lengths are in bytes of UTF-8.
+    A list ends only with a null next. protocol.md describes rulings, evidence, the feed and the
     players' WebSocket at /v1/play.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
@@ -607,6 +608,8 @@ components:
         close_after: {$ref: "#/components/schemas/CloseAfter"}
         excluded_players: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/PlayerId"},
           description: "They get the prompt with eligible false, and the ruling."}
+        allowed_players: {type: [array, "null"], maxItems: 10000, items: {$ref: "#/components/schemas/PlayerId"},
+          description: "Every other player counts as excluded, so an empty list allows nobody. Gets upgrade_incomplete until every node runs 0.3.0."}
     CloseAfter:
       description: >-
         Buzzer mode. The cutoff falls to the answer_count-th fastest accepted, correct reaction plus trailing_ms.
@@ -622,6 +625,8 @@ components:
       properties:
         room_id: {type: string}
         question: {type: integer}
+        allowed_players: {type: [array, "null"], maxItems: 10000, items: {$ref: "#/components/schemas/PlayerId"},
+          description: "Only in the request of a bulk opening. Replaces the body's allowed_players in this room."}
     Ruling:
       description: >-
         A 202 has only status. A 200 has every other field, except that a ruling of release 0.1.0 lacks winner_verified
@@ -988,4 +993,4 @@ components:
             room_not_found, question_not_found, feed_not_found, node_not_found, method_not_allowed, body_differs,
             previous_question_open, question_out_of_order, room_read_only, drain_refused, not_in_backup, too_large,
             overloaded, internal_error, unavailable, player_not_found, room_closed, question_open, too_many_judgements,
-            stale_fencing_token, room_deleted, checkpoint_lost, import_refused, restore_incomplete]
+            stale_fencing_token, room_deleted, checkpoint_lost, import_refused, restore_incomplete, upgrade_incomplete]

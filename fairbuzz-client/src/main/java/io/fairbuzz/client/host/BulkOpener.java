@@ -3,9 +3,9 @@ package io.fairbuzz.client.host;
 import io.fairbuzz.protocol.host.BulkOpenRequest;
 import io.fairbuzz.protocol.host.BulkOpenResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
+import io.fairbuzz.protocol.host.BulkOpenRoom;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.HostLimits;
-import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.QuestionBody;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Splits a bulk opening into requests within the API's limits, and repeats each for its rooms with 429 or 503. */
 final class BulkOpener {
@@ -29,13 +30,11 @@ final class BulkOpener {
         this.retryTimeout = retryTimeout;
     }
 
-    CompletableFuture<List<BulkOpenResult>> openQuestions(List<OpenedQuestion> rooms, QuestionBody body) {
+    CompletableFuture<List<BulkOpenResult>> openQuestions(List<BulkOpenRoom> rooms, QuestionBody body) {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-        int batchSize = Math.min(
-                HostLimits.MAX_BULK_ROOM_COUNT, Math.max(1, HostLimits.MAX_BULK_BYTES / HostJson.encode(body).length));
+
         CompletableFuture<List<BulkOpenResult>> future = CompletableFuture.completedFuture(new ArrayList<>());
-        for (int start = 0; start < rooms.size(); start += batchSize) {
-            List<OpenedQuestion> batch = rooms.subList(start, Math.min(rooms.size(), start + batchSize));
+        for (List<BulkOpenRoom> batch : splitRooms(rooms, body)) {
             future = future.thenCombine(openBatch(batch, body, deadlineNanos), (results, batchResults) -> {
                 results.addAll(batchResults);
                 return results;
@@ -44,20 +43,41 @@ final class BulkOpener {
         return future;
     }
 
+    private static List<List<BulkOpenRoom>> splitRooms(List<BulkOpenRoom> rooms, QuestionBody body) {
+        int emptyRequestBytes = HostJson.encode(new BulkOpenRequest(List.of(), body)).length;
+        int maxRoomCount = Math.min(HostLimits.MAX_BULK_ROOM_COUNT, HostLimits.MAX_BULK_BYTES / emptyRequestBytes);
+        List<List<BulkOpenRoom>> batches = new ArrayList<>();
+        List<BulkOpenRoom> batch = new ArrayList<>();
+        long requestBytes = 0;
+        for (BulkOpenRoom room : rooms) {
+            int roomBytes = HostJson.encode(room).length + 1;
+            if (batches.isEmpty()
+                    || batch.size() >= maxRoomCount
+                    || requestBytes + roomBytes > HostLimits.MAX_BODY_BYTES) {
+                batch = new ArrayList<>();
+                batches.add(batch);
+                requestBytes = emptyRequestBytes;
+            }
+            batch.add(room);
+            requestBytes += roomBytes;
+        }
+        return batches;
+    }
+
     private CompletableFuture<List<BulkOpenResult>> openBatch(
-            List<OpenedQuestion> rooms, QuestionBody body, long deadlineNanos) {
+            List<BulkOpenRoom> rooms, QuestionBody body, long deadlineNanos) {
         byte[] json = HostJson.encode(new BulkOpenRequest(rooms, body));
         return transport
                 .sendWithRetry(new HostCall(HttpMethod.POST, "/v1/questions", json, 0, true))
-                .thenCompose(response ->
-                        retryRooms(response.decodeBody(BulkOpenResponse.class).results(), body, deadlineNanos));
+                .thenCompose(response -> retryRooms(
+                        rooms, response.decodeBody(BulkOpenResponse.class).results(), body, deadlineNanos));
     }
 
     private CompletableFuture<List<BulkOpenResult>> retryRooms(
-            List<BulkOpenResult> results, QuestionBody body, long deadlineNanos) {
-        List<OpenedQuestion> rooms = results.stream()
-                .filter(result -> HostResponse.isRetryable(result.status()))
-                .map(result -> new OpenedQuestion(result.roomId(), result.question()))
+            List<BulkOpenRoom> requestedRooms, List<BulkOpenResult> results, QuestionBody body, long deadlineNanos) {
+        List<BulkOpenRoom> rooms = IntStream.range(0, results.size())
+                .filter(index -> HostResponse.isRetryable(results.get(index).status()))
+                .mapToObj(requestedRooms::get)
                 .toList();
         if (rooms.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
             return CompletableFuture.completedFuture(results);

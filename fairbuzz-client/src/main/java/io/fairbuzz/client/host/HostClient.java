@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.fairbuzz.protocol.host.AnswerPage;
 import io.fairbuzz.protocol.host.AnswerReport;
 import io.fairbuzz.protocol.host.BulkOpenResult;
+import io.fairbuzz.protocol.host.BulkOpenRoom;
 import io.fairbuzz.protocol.host.CreatedRoom;
 import io.fairbuzz.protocol.host.FeedEventPage;
 import io.fairbuzz.protocol.host.FeedPage;
@@ -35,6 +36,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +149,25 @@ public final class HostClient implements AutoCloseable {
      * 429 or 503 is retried until the retry timeout; check every {@link BulkOpenResult#status()}.
      */
     public CompletableFuture<List<BulkOpenResult>> openQuestions(List<OpenedQuestion> rooms, QuestionBody body) {
-        return bulkOpener.openQuestions(List.copyOf(rooms), body);
+        return bulkOpener.openQuestions(
+                rooms.stream()
+                        .map(room -> new BulkOpenRoom(room.roomId(), room.question(), null))
+                        .toList(),
+                body);
+    }
+
+    /** Like {@link #openQuestions(List, QuestionBody)}, with an allowlist for each room ID. A room without one is an error. */
+    public CompletableFuture<List<BulkOpenResult>> openQuestions(
+            List<OpenedQuestion> rooms, QuestionBody body, Map<String, List<String>> allowedPlayersByRoom) {
+        List<BulkOpenRoom> openings = new ArrayList<>();
+        for (OpenedQuestion room : rooms) {
+            List<String> playerIds = allowedPlayersByRoom.get(room.roomId());
+            if (playerIds == null) {
+                throw new IllegalArgumentException("allowedPlayersByRoom lacks roomId=" + room.roomId());
+            }
+            openings.add(new BulkOpenRoom(room.roomId(), room.question(), List.copyOf(playerIds)));
+        }
+        return bulkOpener.openQuestions(openings, body);
     }
 
     public CompletableFuture<QuestionState> getQuestion(String roomId, int question) {

@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.fairbuzz.protocol.host.BulkOpenRequest;
 import io.fairbuzz.protocol.host.BulkOpenResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
+import io.fairbuzz.protocol.host.BulkOpenRoom;
 import io.fairbuzz.protocol.host.FeedEntry;
 import io.fairbuzz.protocol.host.FeedEventPage;
 import io.fairbuzz.protocol.host.FeedPage;
@@ -29,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -259,12 +261,11 @@ class HostClientTest {
         List<Integer> batchSizes = new CopyOnWriteArrayList<>();
         Map<String, Integer> firstStatuses = Map.of("r3", 503, "r5", 404, "r7", 429);
         client = new HostClient(startNodes(1, exchange -> {
-            List<OpenedQuestion> batch = HostJson.decode(
-                            exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
+            List<BulkOpenRoom> batch = HostJson.decode(exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
                     .rooms();
             batchSizes.add(batch.size());
             List<BulkOpenResult> batchResults = batch.stream()
-                    .map(OpenedQuestion::roomId)
+                    .map(BulkOpenRoom::roomId)
                     .map(id -> new BulkOpenResult(
                             id, 1, batch.size() == 2 ? 200 : firstStatuses.getOrDefault(id, 201), null, null))
                     .toList();
@@ -283,6 +284,32 @@ class HostClientTest {
                 .filteredOn(result -> result.status() != 201)
                 .map(result -> result.roomId() + " " + result.status())
                 .containsExactly("r3 200", "r5 404", "r7 200");
+    }
+
+    @Test
+    void splitsAllowlistsByRequestSizeAndKeepsThemInARetry() throws Exception {
+        List<List<Integer>> listSizes = new CopyOnWriteArrayList<>();
+        client = new HostClient(startNodes(1, exchange -> {
+            List<BulkOpenRoom> batch = HostJson.decode(exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
+                    .rooms();
+            listSizes.add(
+                    batch.stream().map(room -> room.allowedPlayers().size()).toList());
+            sendJson(
+                    exchange,
+                    200,
+                    new BulkOpenResponse(batch.stream()
+                            .map(room -> new BulkOpenResult(
+                                    room.roomId(), 1, room.equals(batch.get(0)) ? 201 : 503, null, null))
+                            .toList()));
+        }));
+        List<String> playerIds = Collections.nCopies(10_000, "x".repeat(64));
+        List<OpenedQuestion> rooms =
+                List.of(new OpenedQuestion("a", 1), new OpenedQuestion("b", 1), new OpenedQuestion("c", 1));
+        client.openQuestions(rooms, QuestionBody.of("?"), Map.of("a", playerIds, "b", playerIds, "c", List.of()))
+                .get();
+        assertThat(listSizes).containsExactlyInAnyOrder(List.of(10_000), List.of(10_000, 0), List.of(0));
+        assertThatThrownBy(() -> client.openQuestions(rooms, QuestionBody.of("?"), Map.of("a", playerIds)))
+                .hasMessageContaining("roomId=b");
     }
 
     private HostClientOptions startNodes(int nodeCount, HttpHandler handler) throws IOException {

@@ -6,9 +6,13 @@ import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.model.Allowlist;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,11 @@ public sealed interface HostRequest extends Encodable {
     /** Returns how long a long poll may wait for a ruling. */
     default int waitMillis() {
         return 0;
+    }
+
+    /** Returns the protocol version that every member must read before a primary may accept this request. */
+    default int getProtocolVersion() {
+        return NodeProtocol.VERSION_2;
     }
 
     /** Returns this request with another wait, if it is a long poll. */
@@ -44,6 +53,11 @@ public sealed interface HostRequest extends Encodable {
      * Idempotent. Answered with {@link HostReply.Created}.
      */
     record OpenQuestion(String roomId, int question, QuestionSettings settings) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return settings.getProtocolVersion();
+        }
+
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(4).writeString(roomId).writeNumber(question).writeValue(settings);
@@ -127,11 +141,50 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** Answered with {@link HostReply.Replies}, as for one {@link OpenQuestion} each. */
-    record OpenQuestions(List<QuestionId> questions, QuestionSettings settings) implements HostRequest {
+    /**
+     * Answered with {@link HostReply.Replies}, as for one {@link OpenQuestion} each.
+     *
+     * @param allowlists by room ID, the allowlists that replace that of {@code settings}
+     */
+    record OpenQuestions(List<QuestionId> questions, QuestionSettings settings, Map<String, Allowlist> allowlists)
+            implements HostRequest {
+        public List<OpenQuestion> listOpenings() {
+            return questions.stream()
+                    .map(id -> {
+                        Allowlist allowlist = allowlists.get(id.roomId());
+                        return new OpenQuestion(
+                                id.roomId(),
+                                id.question(),
+                                allowlist == null ? settings : settings.withAllowlist(allowlist));
+                    })
+                    .toList();
+        }
+
+        @Override
+        public int getProtocolVersion() {
+            return allowlists.isEmpty() ? settings.getProtocolVersion() : NodeProtocol.VERSION_3;
+        }
+
+        static OpenQuestions read(BinaryReader reader, boolean hasAllowlists) {
+            List<QuestionId> questions = reader.readList(QuestionId::read);
+            QuestionSettings settings = QuestionSettings.read(reader);
+            Map<String, Allowlist> allowlists = new HashMap<>();
+            for (QuestionId id : questions) {
+                if (hasAllowlists && reader.readBoolean()) {
+                    allowlists.put(id.roomId(), Allowlist.read(reader));
+                }
+            }
+            return new OpenQuestions(questions, settings, allowlists);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(11).writeList(questions).writeValue(settings);
+            writer.writeByte(allowlists.isEmpty() ? 11 : 60)
+                    .writeList(questions)
+                    .writeValue(settings);
+            if (!allowlists.isEmpty()) {
+                questions.forEach(id -> writer.writeOptional(allowlists.get(id.roomId())));
+            }
         }
     }
 
@@ -242,6 +295,11 @@ public sealed interface HostRequest extends Encodable {
     /** Answered like {@code command}, if the primary's {@link WriteFence} admits it. */
     record Fenced(FencingToken token, HostRequest command) implements HostRequest {
         @Override
+        public int getProtocolVersion() {
+            return command.getProtocolVersion();
+        }
+
+        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(41).writeValue(token).writeValue(command);
         }
@@ -312,7 +370,7 @@ public sealed interface HostRequest extends Encodable {
                 new ReserveTokens(reader.readString(), reader.readInt(), reader.readList(BinaryReader::readString));
             case 7 -> new GetFeed(reader.readLong(), reader.readInt(), reader.readInt(), reader.readBoolean());
             case 10 -> new ClaimRoomId(reader.readString(), RoomClaim.read(reader));
-            case 11 -> new OpenQuestions(reader.readList(QuestionId::read), QuestionSettings.read(reader));
+            case 11 -> OpenQuestions.read(reader, false);
             case 12 ->
                 new Judge(reader.readString(), reader.readInt(), reader.readOptionalString(), reader.readString());
             case 13 -> new SetBan(reader.readString(), reader.readString(), reader.readOptionalString());
@@ -333,6 +391,7 @@ public sealed interface HostRequest extends Encodable {
             case 53 -> new GetRestoreState();
             case 54 -> new FindRoomClaim(reader.readHex());
             case 55 -> new MigrateRoster();
+            case 60 -> OpenQuestions.read(reader, true);
             default -> throw reader.createTagError(HostRequest.class);
         };
     }

@@ -15,6 +15,10 @@ public final class RestoreGate {
     /** Returns null if the shard serves {@code request}. {@code protocolVersion} is the cluster's, as far as this node knows. */
     public static HostReply.@Nullable Reason findRefusal(
             ShardState state, boolean restored, HostRequest request, int protocolVersion) {
+        if (protocolVersion < request.getProtocolVersion()) {
+            // The node that forwarded the request has a newer cluster map.
+            return HostReply.Reason.UNAVAILABLE;
+        }
         boolean isImport = request instanceof HostRequest.ImportPage;
         if (protocolVersion < NodeProtocol.VERSION_3 && (isImport || request instanceof HostRequest.MigrateRoster)) {
             return HostReply.Reason.UNAVAILABLE;

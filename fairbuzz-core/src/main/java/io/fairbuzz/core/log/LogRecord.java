@@ -58,6 +58,11 @@ public sealed interface LogRecord extends Encodable {
 
     record OpenQuestion(String roomId, int question, QuestionSettings settings) implements LogRecord {
         @Override
+        public int getProtocolVersion() {
+            return settings.getProtocolVersion();
+        }
+
+        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(5).writeString(roomId).writeNumber(question).writeValue(settings);
         }

@@ -3,12 +3,15 @@ package io.fairbuzz.core.model;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.codec.NodeProtocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A validated question body.
  *
+ * @param allowedPlayers the only players who may answer, unless they are in {@code excludedPlayers}. Null allows every player, and
+ *     an empty list none
  * @param bodyHash lowercase hex hash of the canonical request body; equal hashes identify a retry
  */
 public record QuestionSettings(
@@ -18,8 +21,29 @@ public record QuestionSettings(
         @Nullable List<String> correctChoices,
         @Nullable CloseAfter closeAfter,
         List<String> excludedPlayers,
+        @Nullable List<String> allowedPlayers,
         String bodyHash)
         implements Encodable {
+
+    /** Creates settings without an allowlist. */
+    public QuestionSettings(
+            String promptJson,
+            long answerWindowMicros,
+            long minReactionMicros,
+            @Nullable List<String> correctChoices,
+            @Nullable CloseAfter closeAfter,
+            List<String> excludedPlayers,
+            String bodyHash) {
+        this(
+                promptJson,
+                answerWindowMicros,
+                minReactionMicros,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                null,
+                bodyHash);
+    }
 
     /** Buzzer mode: the cutoff falls to the {@code answerCount}-th fastest qualifying reaction plus {@code trailingMicros}. */
     public record CloseAfter(int answerCount, long trailingMicros) implements Encodable {
@@ -33,11 +57,41 @@ public record QuestionSettings(
         }
     }
 
+    public QuestionSettings withPlayerLists(List<String> excluded, @Nullable List<String> allowed, String newBodyHash) {
+        return new QuestionSettings(
+                promptJson,
+                answerWindowMicros,
+                minReactionMicros,
+                correctChoices,
+                closeAfter,
+                excluded,
+                allowed,
+                newBodyHash);
+    }
+
+    public QuestionSettings withAllowlist(Allowlist allowlist) {
+        return withPlayerLists(excludedPlayers, allowlist.playerIds(), allowlist.bodyHash());
+    }
+
+    /** Returns whether either list has {@code playerId}, in linear time. */
+    public boolean listsPlayer(String playerId) {
+        return excludedPlayers.contains(playerId) || (allowedPlayers != null && allowedPlayers.contains(playerId));
+    }
+
+    public int countListedPlayers() {
+        return excludedPlayers.size() + (allowedPlayers == null ? 0 : allowedPlayers.size());
+    }
+
+    /** Returns the protocol version that a reader of these settings needs. */
+    public int getProtocolVersion() {
+        return allowedPlayers == null ? NodeProtocol.VERSION_2 : NodeProtocol.VERSION_3;
+    }
+
     /** Returns about the most heap that a replica needs for these settings, as if each list element had its maximum size. */
     public long estimateHeapBytes() {
         return 2L * promptJson.length()
                 + 250L * (correctChoices == null ? 0 : correctChoices.size())
-                + 120L * excludedPlayers.size();
+                + 120L * countListedPlayers();
     }
 
     public static QuestionSettings read(BinaryReader reader) {
@@ -48,6 +102,7 @@ public record QuestionSettings(
                 reader.readOptional(source -> source.readList(BinaryReader::readString)),
                 reader.readOptional(CloseAfter::read),
                 reader.readList(BinaryReader::readString),
+                reader.skipExtensionMarker() ? reader.readList(BinaryReader::readString) : null,
                 reader.readHex());
     }
 
@@ -59,7 +114,10 @@ public record QuestionSettings(
                 .writeNumber(minReactionMicros)
                 .writeOptional(choices == null ? null : target -> target.writeStrings(choices))
                 .writeOptional(closeAfter)
-                .writeStrings(excludedPlayers)
-                .writeHex(bodyHash);
+                .writeStrings(excludedPlayers);
+        if (allowedPlayers != null) {
+            writer.writeExtensionMarker().writeStrings(allowedPlayers);
+        }
+        writer.writeHex(bodyHash);
     }
 }

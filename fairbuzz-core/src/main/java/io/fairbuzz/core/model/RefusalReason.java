@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 public enum RefusalReason {
     INVALID_STAMP("The stamp was not issued for this question."),
     CONFLICTING_RETRY("reaction_us or choice differs from this player's first answer, which stands."),
-    NOT_ELIGIBLE("The player was not seated when the question opened, or is in excluded_players."),
+    NOT_ELIGIBLE(
+            "The player was not seated when the question opened, is in excluded_players, or is not in allowed_players."),
     ALREADY_PASSED("The player passed on this question."),
     LATE("The answer arrived after the question closed."),
     EXCEEDS_ROUND_TRIP("reaction_us is longer than the observed time between the prompt and the answer."),

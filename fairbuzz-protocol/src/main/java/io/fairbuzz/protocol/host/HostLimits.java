@@ -21,6 +21,7 @@ public final class HostLimits {
     public static final int DEFAULT_MIN_REACTION_MS = 100;
     public static final int MAX_CORRECT_CHOICE_COUNT = 1_000;
     public static final int MAX_EXCLUDED_PLAYER_COUNT = 10_000;
+    public static final int MAX_ALLOWED_PLAYER_COUNT = 10_000;
     public static final int MAX_WAIT_MS = 30_000;
     public static final int MAX_PAGE_SIZE = 10_000;
     public static final int DEFAULT_FEED_PAGE_SIZE = 1_000;

@@ -13,7 +13,19 @@ public record QuestionBody(
         int minReactionMs,
         @Nullable List<String> correctChoices,
         @Nullable CloseAfter closeAfter,
-        @Nullable List<String> excludedPlayers) {
+        @Nullable List<String> excludedPlayers,
+        @Nullable List<String> allowedPlayers) {
+
+    /** Creates a question that every seated player may answer, apart from {@code excludedPlayers}. */
+    public QuestionBody(
+            JsonNode prompt,
+            int answerWindowMs,
+            int minReactionMs,
+            @Nullable List<String> correctChoices,
+            @Nullable CloseAfter closeAfter,
+            @Nullable List<String> excludedPlayers) {
+        this(prompt, answerWindowMs, minReactionMs, correctChoices, closeAfter, excludedPlayers, null);
+    }
 
     /** Buzzer mode: the cutoff falls to the {@code answerCount}-th fastest correct reaction plus {@code trailingMs}. */
     public record CloseAfter(int answerCount, int trailingMs) {}
@@ -30,15 +42,18 @@ public record QuestionBody(
     }
 
     public QuestionBody withAnswerWindowMs(int windowMs) {
-        return new QuestionBody(prompt, windowMs, minReactionMs, correctChoices, closeAfter, excludedPlayers);
+        return new QuestionBody(
+                prompt, windowMs, minReactionMs, correctChoices, closeAfter, excludedPlayers, allowedPlayers);
     }
 
     public QuestionBody withMinReactionMs(int reactionMs) {
-        return new QuestionBody(prompt, answerWindowMs, reactionMs, correctChoices, closeAfter, excludedPlayers);
+        return new QuestionBody(
+                prompt, answerWindowMs, reactionMs, correctChoices, closeAfter, excludedPlayers, allowedPlayers);
     }
 
     public QuestionBody withCorrectChoices(List<String> choices) {
-        return new QuestionBody(prompt, answerWindowMs, minReactionMs, choices, closeAfter, excludedPlayers);
+        return new QuestionBody(
+                prompt, answerWindowMs, minReactionMs, choices, closeAfter, excludedPlayers, allowedPlayers);
     }
 
     public QuestionBody withCloseAfter(int answerCount, int trailingMs) {
@@ -48,10 +63,24 @@ public record QuestionBody(
                 minReactionMs,
                 correctChoices,
                 new CloseAfter(answerCount, trailingMs),
-                excludedPlayers);
+                excludedPlayers,
+                allowedPlayers);
     }
 
     public QuestionBody withExcludedPlayers(List<String> playerIds) {
-        return new QuestionBody(prompt, answerWindowMs, minReactionMs, correctChoices, closeAfter, playerIds);
+        return new QuestionBody(
+                prompt, answerWindowMs, minReactionMs, correctChoices, closeAfter, playerIds, allowedPlayers);
+    }
+
+    /** Lets only {@code playerIds} answer; an empty list allows nobody. */
+    public QuestionBody withAllowedPlayers(List<String> playerIds) {
+        return new QuestionBody(
+                prompt,
+                answerWindowMs,
+                minReactionMs,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                List.copyOf(playerIds));
     }
 }

@@ -45,7 +45,9 @@ final class BulkOpeningRoutes {
                 .entrySet()
                 .stream()
                 .map(entry -> openInShard(
-                                entry.getKey(), new HostRequest.OpenQuestions(entry.getValue(), opening.settings()))
+                                entry.getKey(),
+                                new HostRequest.OpenQuestions(
+                                        entry.getValue(), opening.settings(), opening.allowlists()))
                         .thenAccept(results::putAll))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(calls)

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes a JSON value regardless of whitespace, key order, string escapes and number notation. The hash is stored with
@@ -23,9 +24,14 @@ final class CanonicalJson {
 
     /** Requires {@code json} to be valid and of bounded depth. Returns 32 hexadecimal digits. */
     static String computeHash(String json) {
+        return computeHash(json, null);
+    }
+
+    /** Like {@link #computeHash(String)}, without the top-level field {@code omittedName}. */
+    static String computeHash(String json, @Nullable String omittedName) {
         try (JsonParser parser = JsonFields.FACTORY.createParser(json)) {
             parser.nextToken();
-            String canonicalForm = readValue(parser);
+            String canonicalForm = readValue(parser, omittedName);
             // UTF-16 code units, because an encoder would replace all unpaired surrogates with one character.
             ByteBuffer codeUnits = ByteBuffer.allocate(canonicalForm.length() * Character.BYTES);
             codeUnits.asCharBuffer().put(canonicalForm);
@@ -35,20 +41,24 @@ final class CanonicalJson {
         }
     }
 
-    private static String readValue(JsonParser parser) throws IOException {
+    private static String readValue(JsonParser parser, @Nullable String omittedName) throws IOException {
         return switch (parser.currentToken()) {
             case START_OBJECT -> {
                 Map<String, String> members = new TreeMap<>();
                 for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
                     parser.nextToken();
-                    members.put(name, encodeString(name) + readValue(parser));
+                    if (name.equals(omittedName)) {
+                        parser.skipChildren();
+                    } else {
+                        members.put(name, encodeString(name) + readValue(parser, null));
+                    }
                 }
                 yield "{" + String.join(",", members.values()) + "}";
             }
             case START_ARRAY -> {
                 StringJoiner elements = new StringJoiner(",", "[", "]");
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    elements.add(readValue(parser));
+                    elements.add(readValue(parser, null));
                 }
                 yield elements.toString();
             }

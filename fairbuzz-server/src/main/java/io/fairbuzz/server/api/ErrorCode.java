@@ -27,6 +27,7 @@ enum ErrorCode {
     CHECKPOINT_LOST(409),
     IMPORT_REFUSED(409),
     STALE_FENCING_TOKEN(409),
+    UPGRADE_INCOMPLETE(409),
     ROOM_DELETED(410),
     /** Neither 404, which would deny that the ruling was made, nor 503, which would invite endless retries. */
     NOT_IN_BACKUP(410),

@@ -62,7 +62,8 @@ final class QuestionDocuments {
                         ? null
                         : new QuestionBody.CloseAfter(
                                 closeAfter.answerCount(), (int) Durations.toMillis(closeAfter.trailingMicros())),
-                settings.excludedPlayers().isEmpty() ? null : settings.excludedPlayers());
+                settings.excludedPlayers().isEmpty() ? null : settings.excludedPlayers(),
+                settings.allowedPlayers());
     }
 
     static Outcome describeOutcome(ListedQuestion question) {

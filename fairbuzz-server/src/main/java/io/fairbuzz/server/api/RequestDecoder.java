@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.host.QuestionId;
+import io.fairbuzz.core.model.Allowlist;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.TokenRequest;
 import io.fairbuzz.server.auth.PlayerIdentity;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +23,15 @@ final class RequestDecoder {
     static final String PLAYER_ID_REQUIREMENT =
             "a string of 1 to " + HostLimits.MAX_PLAYER_ID_BYTES + " bytes of UTF-8 without control characters";
 
+    private static final String ALLOWED_PLAYERS = "allowed_players";
     static final List<String> QUESTION_FIELDS = List.of(
-            "prompt", "answer_window_ms", "min_reaction_ms", "correct_choices", "close_after", "excluded_players");
+            "prompt",
+            "answer_window_ms",
+            "min_reaction_ms",
+            "correct_choices",
+            "close_after",
+            "excluded_players",
+            ALLOWED_PLAYERS);
 
     private static final String NAME_REQUIREMENT =
             "a string of 1 to " + HostLimits.MAX_NAME_BYTES + " bytes of UTF-8 without control characters";
@@ -37,7 +47,7 @@ final class RequestDecoder {
             @Nullable String idempotencyKey,
             String bodyHash) {}
 
-    record BulkOpening(List<QuestionId> questions, QuestionSettings settings) {}
+    record BulkOpening(List<QuestionId> questions, QuestionSettings settings, Map<String, Allowlist> allowlists) {}
 
     static NewRoom decodeRoom(byte[] body, int defaultRetentionSeconds) {
         JsonFields fields = JsonFields.parseBody(
@@ -75,13 +85,17 @@ final class RequestDecoder {
         JsonFields fields = JsonFields.parseBody(body, List.of("rooms", "body"));
         Set<String> roomIds = new HashSet<>();
         List<QuestionId> questions = new ArrayList<>();
-        for (JsonFields room :
-                fields.requireObjects("rooms", HostLimits.MAX_BULK_ROOM_COUNT, List.of("room_id", "question"))) {
+        Map<String, List<String>> allowedByRoom = new HashMap<>();
+        for (JsonFields room : fields.requireObjects(
+                "rooms", HostLimits.MAX_BULK_ROOM_COUNT, List.of("room_id", "question", ALLOWED_PLAYERS))) {
             String roomId = room.requireString("room_id", HostLimits::isValidName, "a room ID");
             if (!roomIds.add(roomId)) {
                 throw ApiException.createFieldError("rooms[" + questions.size() + "].room_id", "given once", roomId);
             }
             questions.add(new QuestionId(roomId, room.requireInteger("question", 1, Integer.MAX_VALUE)));
+            if (room.isPresent(ALLOWED_PLAYERS)) {
+                allowedByRoom.put(roomId, decodeAllowedPlayers(room));
+            }
         }
         JsonFields question = fields.requireObject("body", QUESTION_FIELDS);
         long byteCount = (long) questions.size() * question.getJson().getBytes(UTF_8).length;
@@ -91,7 +105,11 @@ final class RequestDecoder {
                     "the number of rooms times the size of body must be at most " + HostLimits.MAX_BULK_BYTES
                             + " bytes, got " + byteCount);
         }
-        return new BulkOpening(questions, decodeQuestion(question));
+        QuestionSettings base = decodeWithoutAllowlist(question);
+        Map<String, Allowlist> allowlists = new HashMap<>();
+        allowedByRoom.forEach(
+                (roomId, playerIds) -> allowlists.put(roomId, Allowlist.create(playerIds, base.bodyHash())));
+        return new BulkOpening(questions, addAllowlist(base, question), allowlists);
     }
 
     private static RoomSettings decodeRoomSettings(JsonFields fields) {
@@ -130,6 +148,25 @@ final class RequestDecoder {
 
     /** {@code fields} must have been parsed with {@link #QUESTION_FIELDS}. */
     static QuestionSettings decodeQuestion(JsonFields fields) {
+        return addAllowlist(decodeWithoutAllowlist(fields), fields);
+    }
+
+    private static QuestionSettings addAllowlist(QuestionSettings base, JsonFields fields) {
+        return fields.isPresent(ALLOWED_PLAYERS)
+                ? base.withAllowlist(Allowlist.create(decodeAllowedPlayers(fields), base.bodyHash()))
+                : base;
+    }
+
+    /** Unlike in other fields, an empty list is not an absent one: it allows nobody. */
+    private static List<String> decodeAllowedPlayers(JsonFields fields) {
+        return fields.requireStrings(
+                ALLOWED_PLAYERS,
+                HostLimits.MAX_ALLOWED_PLAYER_COUNT,
+                HostLimits::isValidPlayerId,
+                PLAYER_ID_REQUIREMENT);
+    }
+
+    private static QuestionSettings decodeWithoutAllowlist(JsonFields fields) {
         String prompt = fields.requireSource("prompt");
         int promptByteCount = prompt.getBytes(UTF_8).length;
         if (promptByteCount > HostLimits.MAX_PROMPT_BYTES) {
@@ -165,7 +202,7 @@ final class RequestDecoder {
                 correctChoices.isEmpty() ? null : correctChoices,
                 decodeCloseAfter(fields.findObject("close_after", List.of("answer_count", "trailing_ms"))),
                 excludedPlayers,
-                CanonicalJson.computeHash(fields.getJson()));
+                CanonicalJson.computeHash(fields.getJson(), ALLOWED_PLAYERS));
     }
 
     private static QuestionSettings.@Nullable CloseAfter decodeCloseAfter(@Nullable JsonFields fields) {

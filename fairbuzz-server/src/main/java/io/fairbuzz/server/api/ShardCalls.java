@@ -1,5 +1,6 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedQuestion;
@@ -110,6 +111,16 @@ final class ShardCalls {
                         : createError(HostReply.Reason.UNAVAILABLE, subject);
             });
         }
+        if (request.getProtocolVersion() > NodeProtocol.VERSION_2 && !isSupported(request)) {
+            return admin.confirmMap().handle((_, failure) -> {
+                throw failure == null && !isSupported(request)
+                        ? new ApiException(
+                                ErrorCode.UPGRADE_INCOMPLETE,
+                                "allowed_players and the erasure of a player need release 0.3.0 on every member, but the cluster has protocol_version="
+                                        + cluster.getProtocolVersion())
+                        : createError(HostReply.Reason.UNAVAILABLE, subject);
+            });
+        }
         return client.sendRequest(shard, request).thenApply(reply -> {
             if (reply instanceof HostReply.Failure(HostReply.Reason reason)) {
                 throw createError(reason, subject);
@@ -119,6 +130,10 @@ final class ShardCalls {
             }
             return reply;
         });
+    }
+
+    private boolean isSupported(HostRequest request) {
+        return request.getProtocolVersion() <= cluster.getProtocolVersion();
     }
 
     static ApiException createRoomError(HostReply.Reason reason, String roomId) {
@@ -188,7 +203,7 @@ final class ShardCalls {
                 new ApiException(
                         ErrorCode.OVERLOADED,
                         "the open questions in the shard of " + subject
-                                + " would exceed its share of the heap; retry after rulings, or shorten prompt, correct_choices or excluded_players");
+                                + " would exceed its share of the heap; retry after rulings, or shorten prompt, correct_choices, excluded_players or allowed_players");
             case OVERLOADED ->
                 new ApiException(
                         ErrorCode.OVERLOADED,

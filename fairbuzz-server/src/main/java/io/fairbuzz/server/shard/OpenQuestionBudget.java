@@ -2,12 +2,12 @@ package io.fairbuzz.server.shard;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.primary.ShardReplica;
 import io.fairbuzz.server.memory.MemoryLimits;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -25,19 +25,18 @@ final class OpenQuestionBudget {
 
     /** Like {@link ShardReplica#submitRequest}. The retry of an opened question is never refused. */
     boolean submitRequest(ShardReplica replica, HostRequest request, Consumer<HostReply> reply) {
-        HostRequest.OpenQuestions opening = switch (request) {
-            case HostRequest.OpenQuestion open ->
-                new HostRequest.OpenQuestions(List.of(new QuestionId(open.roomId(), open.question())), open.settings());
-            case HostRequest.OpenQuestions open -> open;
-            default -> null;
+        List<HostRequest.OpenQuestion> openings = switch (request) {
+            case HostRequest.OpenQuestion open -> List.of(open);
+            case HostRequest.OpenQuestions open -> open.listOpenings();
+            default -> List.of();
         };
-        if (opening == null || !replica.isLeading()) {
+        if (openings.isEmpty() || !replica.isLeading()) {
             return replica.submitRequest(request, reply);
         }
         ShardState state = replica.getState();
-        long questionBytes = opening.settings().estimateHeapBytes();
-        long addedBytes = questionBytes * countNewQuestions(state, opening.questions());
-        long usableBytes = MemoryLimits.computeUsableBytes(limitBytes.getAsLong(), questionBytes);
+        LongSummaryStatistics newBytes = measureNewQuestions(state, openings);
+        long addedBytes = newBytes.getSum();
+        long usableBytes = MemoryLimits.computeUsableBytes(limitBytes.getAsLong(), newBytes.getMax());
         if (addedBytes > 0 && state.getOpenQuestionBytes() + proposedBytes + addedBytes > usableBytes) {
             reply.accept(new HostReply.Failure(HostReply.Reason.QUESTION_MEMORY_FULL));
             return true;
@@ -50,12 +49,14 @@ final class OpenQuestionBudget {
         return submitted;
     }
 
-    private static int countNewQuestions(ShardState state, List<QuestionId> questions) {
-        int count = 0;
-        for (QuestionId id : questions) {
-            Room room = state.findRoom(id.roomId());
-            count += room != null && id.question() > room.getLastQuestion() ? 1 : 0;
+    private static LongSummaryStatistics measureNewQuestions(
+            ShardState state, List<HostRequest.OpenQuestion> openings) {
+        LongSummaryStatistics heapBytes = new LongSummaryStatistics();
+        for (HostRequest.OpenQuestion opening : openings) {
+            Room room = state.findRoom(opening.roomId());
+            boolean isNew = room != null && opening.question() > room.getLastQuestion();
+            heapBytes.accept(isNew ? opening.settings().estimateHeapBytes() : 0);
         }
-        return count;
+        return heapBytes;
     }
 }

@@ -141,6 +141,26 @@ class RequestDecoderTest {
     }
 
     @Test
+    void keepsAnEmptyAllowlistAndHashesItEquallyInABulkOpening() {
+        QuestionSettings single = decodePrompt("1,\"allowed_players\":[]");
+        RequestDecoder.BulkOpening bulk = RequestDecoder.decodeBulkOpening(HostJson.encode(Map.of(
+                "rooms",
+                List.of(Map.of("room_id", "r", "question", 1, "allowed_players", List.of())),
+                "body",
+                Map.of("prompt", 1, "allowed_players", List.of("a")))));
+
+        assertThat(single.allowedPlayers()).isEmpty();
+        assertThat(bulk.settings().withAllowlist(bulk.allowlists().get("r"))).isEqualTo(single);
+        assertThat(List.of(single, bulk.settings(), decodePrompt("1"), decodePrompt("2,\"allowed_players\":[]")))
+                .map(QuestionSettings::bodyHash)
+                .doesNotHaveDuplicates();
+        assertLimit(
+                10_000,
+                count -> RequestDecoder.decodeQuestion(
+                        HostJson.encode(Map.of("prompt", 1, "allowed_players", Collections.nCopies(count, "p")))));
+    }
+
+    @Test
     void treatsEmptyCorrectChoicesAsAbsent() {
         assertThat(decodePrompt("1,\"correct_choices\":[]").correctChoices()).isNull();
     }
