@@ -108,6 +108,21 @@ paths:
       responses:
         "204": {description: The player is removed.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/players/{player_id}/erase:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/PlayerId"
+    post:
+      operationId: erasePlayer
+      summary: Remove a player, and erase their evidence, reasons and list entries
+      parameters:
+        - $ref: "#/components/parameters/FencingToken"
+      description: >-
+        Rankings, outcomes, disqualifications and a ban remain. Also works in a closed or restored room. Gets question_open
+        while the player is part of an open question. Earlier backups keep the data.
+      responses:
+        "204": {description: No route returns the erased data any more.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/rooms/{room_id}/bans/{player_id}:
     parameters:
       - $ref: "#/components/parameters/RoomId"
@@ -671,6 +686,7 @@ components:
           properties:
             eligible: {type: boolean}
             passed: {type: boolean}
+            erased: {type: boolean, description: "True if the player was erased, and the measurements with them. Otherwise absent."}
             late_answer: {$ref: "#/components/schemas/ObservedAnswer"}
             close: {$ref: "#/components/schemas/CloseEvidence"}
     ObservedAnswer:
@@ -853,7 +869,7 @@ components:
       type: object
       required: [player_id, reaction_us]
       properties:
-        player_id: {type: string}
+        player_id: {type: string, description: Empty if the player was erased.}
         reaction_us: {type: integer, format: int64}
     JudgementsMayBeMissing:
       description: True if the room was open in a restored backup, which lacks any later judgement. Otherwise absent.

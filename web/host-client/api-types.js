@@ -43,9 +43,11 @@
  * @property {string[]} [correct_choices]
  * @property {{answer_count: number, trailing_ms: number}} [close_after]
  * @property {string[]} [excluded_players]
+ * @property {string[]} [allowed_players] Only they may answer. An empty list allows nobody.
  */
 
 /** @typedef {{room_id: string, question: number}} QuestionId */
+/** @typedef {QuestionId & {allowed_players?: string[]}} RoomOpening Its list replaces that of the body. */
 /** @typedef {QuestionId & {status: number, code?: string, detail?: string}} OpenResult */
 
 /**
@@ -74,7 +76,7 @@
  * @property {string} [reason]
  * @property {number} [rank]
  * @property {number} [reaction_us]
- * @property {{eligible: boolean, passed: boolean} & Record<string, any>} evidence
+ * @property {{eligible: boolean, passed: boolean, erased?: true} & Record<string, any>} evidence
  */
 
 /** @typedef {AnswerReport & {player_id: string, correct?: boolean}} PlayerAnswer */

@@ -5,6 +5,7 @@ import { checkTimeout, computeBackoffMs, RETRYABLE_STATUSES, RetryingTransport }
 /** @import { CallOptions, HostClientOptions, RequestOptions } from './transport.js' */
 
 const MAX_BATCH_SIZE = 1000;
+const MAX_REQUEST_BYTES = 1024 * 1024;
 /** The limit on the product of a bulk opening's room count and body size. */
 const MAX_BULK_OPEN_BYTES = 20 * 1024 * 1024;
 /** Short, because a node that pauses during a long poll is noticed only after it. */
@@ -116,6 +117,17 @@ export class HostClient {
   }
 
   /**
+   * Removes the player, and erases their data apart from rankings, disqualifications and a ban. Rejects with
+   * `question_open` while the player is part of an open question.
+   * @param {string} roomId
+   * @param {string} playerId
+   * @param {CallOptions} [options]
+   */
+  async erasePlayer(roomId, playerId, options) {
+    await this.#callFenced('POST', formatPath`/v1/rooms/${roomId}`, formatPath`/players/${playerId}/erase`, options);
+  }
+
+  /**
    * Frees the seat and refuses later joins. An answer that has bound stands until it is disqualified.
    * @param {string} roomId
    * @param {string} playerId
@@ -148,15 +160,17 @@ export class HostClient {
 
   /**
    * Opens `body` in any number of rooms. Check each result, in the order of `rooms`: status 200 or 201 means open.
-   * @param {Api.QuestionId[]} rooms
+   * @param {Api.RoomOpening[]} rooms
    * @param {Api.QuestionBody} body
    * @param {CallOptions} [options]
    * @returns {Promise<Api.OpenResult[]>}
    */
   async openQuestions(rooms, body, options) {
-    const byteCount = new TextEncoder().encode(JSON.stringify(body)).length;
-    const batchSize = Math.max(1, Math.min(MAX_BATCH_SIZE, Math.floor(MAX_BULK_OPEN_BYTES / byteCount)));
-    const batches = splitArray('rooms', rooms, batchSize);
+    const bodyBytes = countJsonBytes({ rooms: [], body });
+    const batchSize = Math.max(1, Math.min(MAX_BATCH_SIZE, Math.floor(MAX_BULK_OPEN_BYTES / bodyBytes)));
+    const batches = splitArray('rooms', rooms, batchSize).flatMap((batch) =>
+      splitOpenings(batch, MAX_REQUEST_BYTES - bodyBytes),
+    );
     return (await Promise.all(batches.map((batch) => this.#openBatch(batch, body, options)))).flat();
   }
 
@@ -416,7 +430,7 @@ export class HostClient {
 
   /**
    * Repeats the request for the rooms whose result is retryable, until the timeout.
-   * @param {Api.QuestionId[]} batch
+   * @param {Api.RoomOpening[]} batch
    * @param {Api.QuestionBody} body
    * @param {CallOptions} [options]
    */
@@ -426,7 +440,7 @@ export class HostClient {
     const results = [];
     let pendingIndexes = [...batch.keys()];
     for (let attemptCount = 1; ; attemptCount++) {
-      const rooms = pendingIndexes.map((index) => ({ room_id: batch[index].room_id, question: batch[index].question }));
+      const rooms = pendingIndexes.map((index) => batch[index]);
       const response = await this.#callApi('POST', '/v1/questions', options, { rooms, body });
       for (const [responseIndex, index] of pendingIndexes.entries()) results[index] = response.results[responseIndex];
       pendingIndexes = pendingIndexes.filter((index) => RETRYABLE_STATUSES.includes(results[index].status));
@@ -461,4 +475,31 @@ function splitArray(name, items, batchSize) {
   if (!Array.isArray(items)) throw new TypeError(`${name} must be an array, but its type is ${typeof items}`);
   const length = Math.ceil(items.length / batchSize);
   return Array.from({ length }, (_, index) => items.slice(index * batchSize, (index + 1) * batchSize));
+}
+
+/**
+ * Returns batches of the fields that the API accepts. Only a batch of one room can exceed `maxBytes` of JSON.
+ * @param {Api.RoomOpening[]} rooms
+ * @param {number} maxBytes
+ */
+function splitOpenings(rooms, maxBytes) {
+  /** @type {Api.RoomOpening[][]} */
+  const batches = [];
+  let batchBytes = Infinity;
+  for (const { room_id, question, allowed_players } of rooms) {
+    const opening = { room_id, question, allowed_players };
+    const openingBytes = countJsonBytes(opening) + 1;
+    if (batchBytes + openingBytes > maxBytes) {
+      batches.push([]);
+      batchBytes = 0;
+    }
+    batches[batches.length - 1].push(opening);
+    batchBytes += openingBytes;
+  }
+  return batches;
+}
+
+/** @param {object} value */
+function countJsonBytes(value) {
+  return new TextEncoder().encode(JSON.stringify(value)).length;
 }

@@ -158,6 +158,24 @@ test('splits a bulk opening, and retries only the rooms that were unavailable', 
   assert.deepEqual(node.requests.map((request) => request.body.rooms.length).sort(), [1, 1000, 500]);
 });
 
+test('splits allowlists by request size, and keeps them in a retry', async (context) => {
+  const failures = [503];
+  const node = await startFakeNode(context, ({ body }) => ({
+    body: { results: body.rooms.map((/** @type {any} */ room) => ({ ...room, status: failures.pop() ?? 201 })) },
+  }));
+  const rooms = [10_000, 10_000, 0].map((length, index) => ({
+    room_id: `r${index}`,
+    question: 1,
+    allowed_players: Array(length).fill('x'.repeat(64)),
+  }));
+
+  const results = await createHost([node]).openQuestions(rooms, { prompt: 'Go' });
+
+  const expectedResults = rooms.map((room) => ({ ...room, status: 201 }));
+  assert.deepEqual(results, expectedResults);
+  assert.deepEqual(node.requests.map((request) => request.body.rooms.length).sort(), [1, 1, 2]);
+});
+
 test('queues requests beyond 256, and sends the queued ones to the node that works', async (context) => {
   const nodes = await Promise.all([
     startFakeNode(context, () => 'reset'),

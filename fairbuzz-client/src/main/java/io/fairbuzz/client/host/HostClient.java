@@ -125,6 +125,18 @@ public final class HostClient implements AutoCloseable {
                 roomId, HttpMethod.DELETE, getRoomPath(roomId) + "/players/" + encodeComponent(playerId), null);
     }
 
+    /**
+     * Removes the player, and erases their data apart from rankings, disqualifications and a ban. Fails with {@code question_open}
+     * while the player is part of an open question.
+     */
+    public CompletableFuture<Void> erasePlayer(String roomId, String playerId) {
+        return sendCommand(
+                roomId,
+                HttpMethod.POST,
+                getRoomPath(roomId) + "/players/" + encodeComponent(playerId) + "/erase",
+                null);
+    }
+
     public CompletableFuture<Void> banPlayer(String roomId, String playerId, String reason) {
         return sendCommand(roomId, HttpMethod.PUT, getBanPath(roomId, playerId), new ReasonRequest(reason));
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,8 @@ public final class Archive {
         }
     }
 
+    private record IndexedResult(int position, PlayerResult result) {}
+
     private final KeyValueStore store;
     private final RoomStore rooms;
     private final RosterStore roster;
@@ -102,6 +105,10 @@ public final class Archive {
         return new RosterMigration(store, rooms, roster);
     }
 
+    public PlayerErasureStore getPlayerErasures() {
+        return new PlayerErasureStore(store);
+    }
+
     public RosterStore getRoster() {
         return roster;
     }
@@ -116,10 +123,12 @@ public final class Archive {
         if (header.summary().closeReason() == null) {
             return null;
         }
-        return store.findValue(
-                ArchiveKeys.createQuestionBodyKey(
-                        header.summary().roomId(), header.summary().question()),
-                QuestionSettings::read);
+        return findStoredBody(header.summary().roomId(), header.summary().question());
+    }
+
+    /** Also finds the bodies that are never served: of a ruling of release 0.1.0, and of a question that was open in a backup. */
+    public @Nullable QuestionSettings findStoredBody(String roomId, int question) {
+        return store.findValue(ArchiveKeys.createQuestionBodyKey(roomId, question), QuestionSettings::read);
     }
 
     public void putJudgement(String roomId, int question, StoredJudgement judgement) {
@@ -229,23 +238,40 @@ public final class Archive {
 
     /** Returns null for a player who was neither seated at the opening nor bound by an answer. */
     public @Nullable PlayerResult findResult(RulingHeader header, String playerId) {
-        int pageCount = ResultPages.countPages(header);
         ResultWriter writer = findUnfinishedWriter(header);
         if (writer != null) {
-            return writer.results.findResult(playerId);
+            return writer.findResult(playerId);
         }
-        if (pageCount <= 1) {
-            return pageCount == 0 ? null : findInStoredPage(header, 0, playerId);
+        IndexedResult stored = findStoredResult(header, playerId);
+        return stored == null ? null : stored.result();
+    }
+
+    /** Replaces the player's result, if any, with what {@code update} returns for its position and its present value. */
+    public void updateResult(
+            RulingHeader header, String playerId, BiFunction<Integer, PlayerResult, PlayerResult> update) {
+        ResultWriter writer = findUnfinishedWriter(header);
+        IndexedResult found =
+                writer == null ? findStoredResult(header, playerId) : findUnfinishedResult(writer, playerId);
+        if (found == null) {
+            return;
         }
-        BinaryReader bucket = requireValue(ArchiveKeys.createIndexKey(
-                header.summary().roomId(), header.summary().question(), ResultPages.selectBucket(playerId, pageCount)));
-        PlayerResult result = null;
-        while (result == null && bucket.hasRemaining()) {
-            boolean matches = bucket.readLong() == ResultPages.getFingerprint(playerId);
-            int page = bucket.readInt();
-            result = matches ? findInStoredPage(header, page, playerId) : null;
+        PlayerResult updated = update.apply(found.position(), found.result());
+        if (updated.equals(found.result())) {
+            return;
         }
-        return result;
+        int page = found.position() / ResultPages.PAGE_SIZE;
+        List<PlayerResult> results = new ArrayList<>(readPage(header, page));
+        results.set(found.position() % ResultPages.PAGE_SIZE, updated);
+        store.put(
+                ArchiveKeys.createResultsKey(
+                        header.summary().roomId(), header.summary().question(), page),
+                new BinaryWriter().writeList(results).toByteArray());
+        synchronized (unfinishedWriters) {
+            // A snapshot's thread may have finished the writer meanwhile. Its pages precede the one above in the store.
+            if (writer != null && unfinishedWriters.remove(writer)) {
+                unfinishedWriters.add(writer.withResult(found.position(), updated));
+            }
+        }
     }
 
     public void putFeedItem(long position, FeedItem item) {
@@ -263,6 +289,10 @@ public final class Archive {
 
     public @Nullable JudgedAnswer findLateAnswer(String roomId, int question, String playerId) {
         return store.findValue(ArchiveKeys.createLateAnswerKey(roomId, question, playerId), JudgedAnswer::read);
+    }
+
+    public void deleteLateAnswer(String roomId, int question, String playerId) {
+        store.delete(ArchiveKeys.createLateAnswerKey(roomId, question, playerId));
     }
 
     public Snapshot captureSnapshot(Encodable liveState) {
@@ -295,12 +325,34 @@ public final class Archive {
         return new BackupTransfer(store, rooms).importPage(values);
     }
 
-    private @Nullable PlayerResult findInStoredPage(RulingHeader header, int page, String playerId) {
+    private static @Nullable IndexedResult findUnfinishedResult(ResultWriter writer, String playerId) {
+        PlayerResult result = writer.findResult(playerId);
+        return result == null ? null : new IndexedResult(writer.results.findPosition(playerId), result);
+    }
+
+    private @Nullable IndexedResult findStoredResult(RulingHeader header, String playerId) {
+        int pageCount = ResultPages.countPages(header);
+        if (pageCount <= 1) {
+            return pageCount == 0 ? null : findInStoredPage(header, 0, playerId);
+        }
+        BinaryReader bucket = requireValue(ArchiveKeys.createIndexKey(
+                header.summary().roomId(), header.summary().question(), ResultPages.selectBucket(playerId, pageCount)));
+        IndexedResult result = null;
+        while (result == null && bucket.hasRemaining()) {
+            boolean matches = bucket.readLong() == ResultPages.getFingerprint(playerId);
+            int page = bucket.readInt();
+            result = matches ? findInStoredPage(header, page, playerId) : null;
+        }
+        return result;
+    }
+
+    private @Nullable IndexedResult findInStoredPage(RulingHeader header, int page, String playerId) {
         BinaryReader reader = openStoredPage(header, page);
-        for (int count = reader.readInt(); count > 0; count--) {
+        int count = reader.readInt();
+        for (int offset = 0; offset < count; offset++) {
             PlayerResult result = PlayerResult.read(reader);
             if (result.playerId().equals(playerId)) {
-                return result;
+                return new IndexedResult(page * ResultPages.PAGE_SIZE + offset, result);
             }
         }
         return null;

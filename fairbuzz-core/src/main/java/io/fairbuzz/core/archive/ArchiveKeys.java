@@ -24,6 +24,7 @@ final class ArchiveKeys {
     private static final byte RETENTION_CLOCK = 13;
     private static final byte FEED_GAP = 14;
     private static final byte LATE_WINNER = 30;
+    private static final byte PLAYER_ERASURE = 31;
 
     /** Exported last, so that a backup which lacks part of a room because of its deletion has the tombstone. */
     private static final byte TOMBSTONE = 125;
@@ -32,6 +33,7 @@ final class ArchiveKeys {
     private static final byte LIVE_STATE = 127;
     private static final byte RESTORE_PROGRESS = (byte) 200;
     private static final byte ROSTER_MIGRATION = (byte) 201;
+    private static final byte PENDING_COMPACTION = (byte) 202;
 
     /** The prefixes of a room's data. The room ID follows each of them. */
     private static final List<Byte> ROOM_DATA = List.of(
@@ -46,6 +48,8 @@ final class ArchiveKeys {
     static final KeyRange FEED_GAPS = KeyRange.ofPrefix(FEED_GAP);
     static final KeyRange EXPIRIES = KeyRange.ofPrefix(EXPIRY);
     static final KeyRange PENDING_ERASURES = KeyRange.ofPrefix(PENDING_ERASURE);
+    static final KeyRange PLAYER_ERASURES = KeyRange.ofPrefix(PLAYER_ERASURE);
+    static final KeyRange PENDING_COMPACTIONS = KeyRange.ofPrefix(PENDING_COMPACTION);
     static final KeyRange EXPORTED = new KeyRange(new byte[] {ROOM}, new byte[] {PENDING_ERASURE});
 
     private ArchiveKeys() {}
@@ -169,6 +173,14 @@ final class ArchiveKeys {
 
     static byte[] createPendingErasureKey(String roomId) {
         return startRoomKey(PENDING_ERASURE, roomId).toByteArray();
+    }
+
+    static byte[] createPlayerErasureKey(String roomId, String playerId) {
+        return startRoomKey(PLAYER_ERASURE, roomId).writeString(playerId).toByteArray();
+    }
+
+    static byte[] createPendingCompactionKey(String roomId) {
+        return startRoomKey(PENDING_COMPACTION, roomId).toByteArray();
     }
 
     static List<KeyRange> createRoomDataRanges(String roomId) {

@@ -12,4 +12,7 @@ public interface QuestionResults {
     /** Returns null unless the player is a participant. */
     @Nullable
     PlayerResult findResult(String playerId);
+
+    /** Returns the index in {@link #getResults}, or -1 unless the player is a participant. May take linear time. */
+    int findPosition(String playerId);
 }

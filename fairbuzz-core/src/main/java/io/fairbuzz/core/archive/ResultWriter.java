@@ -2,9 +2,13 @@ package io.fairbuzz.core.archive;
 
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.model.PlayerResult;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Stores one question's results in the layout of {@link ResultPages}, a page at a time. */
 final class ResultWriter {
@@ -16,15 +20,42 @@ final class ResultWriter {
     final QuestionResults results;
     private final int pageCount;
     private final BinaryWriter[] buckets;
+
+    /** By position, the results that an erasure has replaced. Immutable. */
+    private final Map<Integer, PlayerResult> replacements;
+
     private int nextPage;
     private int nextBucket;
 
     ResultWriter(RulingHeader header, QuestionResults results) {
+        this(header, results, Map.of());
+    }
+
+    private ResultWriter(RulingHeader header, QuestionResults results, Map<Integer, PlayerResult> replacements) {
+        this.replacements = replacements;
         this.header = header;
         this.results = results;
         this.pageCount = ResultPages.countPages(header);
         this.buckets = new BinaryWriter[pageCount > 1 ? pageCount : 0];
         Arrays.setAll(buckets, _ -> new BinaryWriter());
+    }
+
+    /** Returns a writer that starts again. This one is unchanged, because a snapshot or a view may have captured it. */
+    ResultWriter withResult(int position, PlayerResult result) {
+        Map<Integer, PlayerResult> extended = new HashMap<>(replacements);
+        extended.put(position, result);
+        return new ResultWriter(header, results, extended);
+    }
+
+    /** For any thread. */
+    @Nullable
+    PlayerResult findResult(String playerId) {
+        for (Map.Entry<Integer, PlayerResult> replacement : replacements.entrySet()) {
+            if (results.getResults().get(replacement.getKey()).playerId().equals(playerId)) {
+                return replacement.getValue().isErased() ? null : replacement.getValue();
+            }
+        }
+        return results.findResult(playerId);
     }
 
     /** Stores up to {@code maxPageCount} further pages, and returns whether the results are now complete. */
@@ -36,7 +67,8 @@ final class ResultWriter {
                     ArchiveKeys.createResultsKey(roomId, question, nextPage),
                     new BinaryWriter().writeList(getPage(nextPage)).toByteArray());
             if (pageCount > 1) {
-                for (PlayerResult result : getPage(nextPage)) {
+                // An erasure leaves the index unchanged, because another replica may have stored it already.
+                for (PlayerResult result : getOriginalPage(nextPage)) {
                     buckets[ResultPages.selectBucket(result.playerId(), pageCount)]
                             .writeNumber(ResultPages.getFingerprint(result.playerId()))
                             .writeNumber(nextPage);
@@ -55,11 +87,22 @@ final class ResultWriter {
 
     /** For any thread. The writing thread may continue this writer meanwhile. */
     void copyAllPages(BiConsumer<byte[], byte[]> put) {
-        new ResultWriter(header, results).storePages(put, Integer.MAX_VALUE);
+        new ResultWriter(header, results, replacements).storePages(put, Integer.MAX_VALUE);
     }
 
     /** For any thread. */
     List<PlayerResult> getPage(int page) {
+        if (replacements.isEmpty()) {
+            return getOriginalPage(page);
+        }
+        List<PlayerResult> current = new ArrayList<>();
+        for (PlayerResult original : getOriginalPage(page)) {
+            current.add(replacements.getOrDefault(page * ResultPages.PAGE_SIZE + current.size(), original));
+        }
+        return current;
+    }
+
+    private List<PlayerResult> getOriginalPage(int page) {
         return results.getResults()
                 .subList(
                         page * ResultPages.PAGE_SIZE,

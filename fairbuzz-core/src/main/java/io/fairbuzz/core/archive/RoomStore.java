@@ -98,7 +98,7 @@ public final class RoomStore {
     }
 
     /** Returns the keys whose overwritten values may hold data of any room. */
-    public static KeyRange getSharedDataRange() {
-        return KeyRange.ofPrefix(ArchiveKeys.createLiveStateKey());
+    public static List<KeyRange> listSharedDataRanges() {
+        return List.of(ArchiveKeys.PLAYER_ERASURES, KeyRange.ofPrefix(ArchiveKeys.createLiveStateKey()));
     }
 }

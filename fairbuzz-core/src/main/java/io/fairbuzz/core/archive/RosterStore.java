@@ -43,6 +43,15 @@ public final class RosterStore {
         }
     }
 
+    /** Keeps a ban, without its reason. */
+    public void erasePlayer(String roomId, String playerId) {
+        if (isBanned(roomId, playerId)) {
+            putEntry(roomId, new RosterEntry(playerId, false, PlayerErasure.ERASED_REASON));
+        }
+        removePlayer(roomId, playerId);
+        store.delete(ArchiveKeys.createDepartureKey(roomId, playerId));
+    }
+
     public boolean isBanned(String roomId, String playerId) {
         RosterEntry entry = findEntry(roomId, playerId);
         return entry != null && entry.banReason() != null;

@@ -48,7 +48,9 @@ final class FeedReader {
         }
         if (item.type() == FeedItem.Type.LATE_WINNER) {
             LateWinner late = archive.getLateWinners().readWinner(item.roomId(), item.question(), item.sequence());
-            return new ListedEvent(position, item, header, null, null, null, late);
+            return late.isErased()
+                    ? new ListedEvent(position, item, null, null, null, null, null)
+                    : new ListedEvent(position, item, header, null, null, null, late);
         }
         StoredJudgement judgement = archive.readJudgement(item.roomId(), item.question(), item.sequence());
         QuestionOutcome previous = item.sequence() == 1

@@ -55,6 +55,7 @@ public final class HostQueries {
                     HostRequest.GetFencingToken _,
                     HostRequest.Fenced _,
                     HostRequest.RemovePlayer _,
+                    HostRequest.ErasePlayer _,
                     HostRequest.CloseRoom _,
                     HostRequest.DeleteRoom _,
                     HostRequest.AppendEmptyEntry _,

@@ -353,6 +353,19 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
+    /** Answered with {@link HostReply.Created} once no read returns the erased data. */
+    record ErasePlayer(String roomId, String playerId) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_3;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(61).writeString(roomId).writeString(playerId);
+        }
+    }
+
     static HostRequest read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 2 -> new GetRoom(reader.readString());
@@ -392,6 +405,7 @@ public sealed interface HostRequest extends Encodable {
             case 54 -> new FindRoomClaim(reader.readHex());
             case 55 -> new MigrateRoster();
             case 60 -> OpenQuestions.read(reader, true);
+            case 61 -> new ErasePlayer(reader.readString(), reader.readString());
             default -> throw reader.createTagError(HostRequest.class);
         };
     }

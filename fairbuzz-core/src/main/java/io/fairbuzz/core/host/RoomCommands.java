@@ -29,6 +29,7 @@ public final class RoomCommands {
     private final Archive archive;
     private final PrimaryControl primary;
     private final boolean restored;
+    private final PlayerEraser playerEraser;
 
     /** Tokens issued for each room in this term, least recently used first. A lost count only affects load balance. */
     private final LinkedHashMap<String, Long> tokenCounts = new LinkedHashMap<>();
@@ -41,6 +42,7 @@ public final class RoomCommands {
         this.archive = state.getArchive();
         this.primary = primary;
         this.restored = readOnly;
+        this.playerEraser = new PlayerEraser(state, primary, this::explainRejection);
         this.nextRetentionTickAt = now + RETENTION_TICK_MICROS;
     }
 
@@ -63,6 +65,9 @@ public final class RoomCommands {
                 primary.commitRecord(
                         new LogRecord.ImportPage(next.page()),
                         _ -> reply.accept(HostReply.RestoreState.load(archive.getRestore())));
+            // A page that is read before an erasure and applied after it would restore the roster entry.
+            case HostRequest.MigrateRoster _
+            when playerEraser.hasUncommittedStart() -> reply.accept(new HostReply.Failure(HostReply.Reason.OVERLOADED));
             case HostRequest.MigrateRoster _ ->
                 primary.commitRecord(
                         new LogRecord.MigrateRoster(archive.getRosterMigration().readNextPage()),
@@ -91,17 +96,22 @@ public final class RoomCommands {
                         new LogRecord.RemovePlayer(remove.roomId(), remove.playerId()),
                         reply,
                         () -> primary.removePlayer(remove.roomId(), remove.playerId(), false));
+            case HostRequest.ErasePlayer erase -> playerEraser.submitRequest(erase, reply);
             case HostRequest.CloseRoom close -> closeRoom(close.roomId(), false, reply);
             case HostRequest.DeleteRoom delete -> closeRoom(delete.roomId(), true, reply);
             default -> throw new IllegalArgumentException("not a room command: " + request);
         }
     }
 
-    /** Advances the retention clock when that is due. A shard without a retention period logs nothing. */
+    /** Advances the retention clock and resumes erasures when that is due. A shard with neither logs nothing. */
     public void runTimers(long now) {
         if (now >= nextRetentionTickAt) {
             nextRetentionTickAt = now + RETENTION_TICK_MICROS;
-            if (!archive.getRooms().listExpiries(1).isEmpty() && !isInPhase(RestoreProgress.Phase.IMPORTING)) {
+            if (isInPhase(RestoreProgress.Phase.IMPORTING)) {
+                return;
+            }
+            playerEraser.resumeErasures();
+            if (!archive.getRooms().listExpiries(1).isEmpty()) {
                 primary.commitRecord(new LogRecord.AdvanceRetentionClock(), _ -> checkDueExpiries());
             }
         }

@@ -43,6 +43,7 @@ public final class WriteFence {
         return switch (command) {
             case HostRequest.SetBan ban -> admitWrite(token, formatTarget(ban.roomId(), ban.playerId()));
             case HostRequest.RemovePlayer remove -> admitWrite(token, formatTarget(remove.roomId(), remove.playerId()));
+            case HostRequest.ErasePlayer erase -> admitWrite(token, formatTarget(erase.roomId(), erase.playerId()));
             case HostRequest.CloseRoom close -> admitWrite(token, close.roomId());
             case HostRequest.DeleteRoom delete -> admitWrite(token, delete.roomId());
             // Invitations are not recorded: a few requests would evict every other target.

@@ -114,23 +114,31 @@ public final class Judgements {
             return new QuestionOutcome(false, null, false);
         }
         PlayerResult runnerUp = findQualifyingResult(header, winner.rank(), disqualified);
-        // Players were told to pass at the limit, so an answer past it may have had a faster rival.
-        long limitMicros =
-                Math.max(header.summary().cutoffMicros(), header.evidence().collectionLimitMicros());
+        long limitMicros = getMarginLimitMicros(header);
         long nextReactionMicros = runnerUp == null
                 ? limitMicros
                 : Math.min(limitMicros, runnerUp.toRankingEntry().reactionMicros());
-        JudgedAnswer judged = requireNonNull(winner.judged());
-        if (winner.rank() > header.summary().rankedCount()) {
-            long marginMicros = Math.max(0, nextReactionMicros - judged.answer().reactionMicros());
-            judged = judged.withUnexplainedDelay(
-                    DelayFlags.isFlagged(DelayFlags.computeUnexplainedMicros(judged), marginMicros));
-        }
+        JudgedAnswer judged = flagSuccessor(header, winner.rank(), requireNonNull(winner.judged()), nextReactionMicros);
         CloseEvidence.Reason closeReason = header.summary().closeReason();
         boolean verified = closeReason != null
                 && closeReason != CloseEvidence.Reason.TIME_LIMIT
                 && DelayFlags.isVerified(judged, nextReactionMicros);
         return new QuestionOutcome(false, winner.withRank(winner.rank(), judged).toRankingEntry(), verified);
+    }
+
+    /** Players were told to pass at this reaction time, so an answer past it may have had a faster rival. */
+    static long getMarginLimitMicros(RulingHeader header) {
+        return Math.max(header.summary().cutoffMicros(), header.evidence().collectionLimitMicros());
+    }
+
+    /** Sets the flag of an answer for which neither the ruling nor an erasure has done so. */
+    static JudgedAnswer flagSuccessor(RulingHeader header, int rank, JudgedAnswer judged, long nextReactionMicros) {
+        if (rank <= header.summary().rankedCount() || judged.evidence().isErased()) {
+            return judged;
+        }
+        long marginMicros = Math.max(0, nextReactionMicros - judged.answer().reactionMicros());
+        return judged.withUnexplainedDelay(
+                DelayFlags.isFlagged(DelayFlags.computeUnexplainedMicros(judged), marginMicros));
     }
 
     /** An accepted answer past the cutoff continues the ranks, if the ruling has a collection limit. */
@@ -142,6 +150,9 @@ public final class Judgements {
             for (PlayerResult result : archive.readResults(
                     header, rank, Math.min(maxRank - rank, SCAN_ENTRY_COUNT - rank % SCAN_ENTRY_COUNT))) {
                 rank++;
+                if (result.isErased()) {
+                    continue;
+                }
                 JudgedAnswer judged = result.judged();
                 if (judged == null || judged.refusal() != null) {
                     return null;

@@ -47,9 +47,14 @@ public final class LateWinners {
 
     /** Returns the reported answers that no later judgement has made irrelevant. */
     public List<LateWinner> listUnresolved() {
-        return listReported().stream()
-                .filter(late -> beatsWinner(late.playerId(), late.reactionMicros()))
-                .toList();
+        return listReported().stream().filter(this::isUnresolved).toList();
+    }
+
+    /** A reported answer beats every later winner too, so an erased one needs no tie-break by its player ID. */
+    private boolean isUnresolved(LateWinner late) {
+        return late.isErased()
+                ? !outcome.voided() && !late.equals(LateWinner.ERASED_AND_DISQUALIFIED)
+                : beatsWinner(late.playerId(), late.reactionMicros());
     }
 
     public boolean wouldHaveWon(String playerId, JudgedAnswer late) {

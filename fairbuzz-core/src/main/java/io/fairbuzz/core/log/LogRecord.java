@@ -297,6 +297,32 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Erases the roster entry and stores a {@link io.fairbuzz.core.archive.PlayerErasure}. The release of the seat precedes it. */
+    record StartPlayerErasure(String roomId, String playerId) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_3;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(60).writeString(roomId).writeString(playerId);
+        }
+    }
+
+    /** Erases the player from a bounded number of questions. Takes effect if another step can follow at once. */
+    record ContinuePlayerErasure(String roomId, String playerId) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_3;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(61).writeString(roomId).writeString(playerId);
+        }
+    }
+
     static LogRecord read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
@@ -331,6 +357,8 @@ public sealed interface LogRecord extends Encodable {
             case 29 -> new CheckExpiry(RoomExpiry.read(reader), reader.readBoolean());
             case 50 -> new ImportPage(RestorePage.read(reader));
             case 51 -> new MigrateRoster(reader.readList(StoredValue::read));
+            case 60 -> new StartPlayerErasure(reader.readString(), reader.readString());
+            case 61 -> new ContinuePlayerErasure(reader.readString(), reader.readString());
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

@@ -99,6 +99,22 @@ public final class Ranking implements QuestionResults {
         return participant == null ? null : createResult(participant, index);
     }
 
+    @Override
+    public int findPosition(String playerId) {
+        int index = question.findAnswerIndex(playerId);
+        for (int position = 0; index >= 0 && position < order.length; position++) {
+            if (order[position] == index) {
+                return position;
+            }
+        }
+        for (int offset = 0; offset < unanswered.size(); offset++) {
+            if (unanswered.get(offset).playerId().equals(playerId)) {
+                return order.length + offset;
+            }
+        }
+        return -1;
+    }
+
     private PlayerResult getResult(int position) {
         return position < order.length
                 ? createResult(answers.getParticipant(order[position]), order[position])

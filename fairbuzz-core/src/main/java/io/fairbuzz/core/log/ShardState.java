@@ -31,6 +31,7 @@ public final class ShardState {
     private final Feed feed;
     private final RoomLifecycle lifecycle;
     private final Judgements judgements;
+    private final PlayerErasures erasures;
 
     /** The rooms with a seat or an open question. All others exist only in the archive. */
     private final Map<String, Room> liveRooms = new LinkedHashMap<>();
@@ -46,6 +47,7 @@ public final class ShardState {
         this.feed = new Feed(archive);
         this.lifecycle = new RoomLifecycle(archive.getRooms(), feed);
         this.judgements = new Judgements(archive, feed, lifecycle);
+        this.erasures = new PlayerErasures(archive);
         BinaryReader reader = archive.findLiveState();
         if (reader != null) {
             int formatVersion = Archive.readFormatVersion("the shard's store", reader);
@@ -124,6 +126,10 @@ public final class ShardState {
             case LogRecord.CloseRoom close ->
                 updateRoom(close.roomId(), room -> lifecycle.closeRoom(room, close.appendsToFeed()));
             case LogRecord.DeleteRoom delete -> deleteRoom(delete);
+            case LogRecord.StartPlayerErasure start ->
+                erasures.startErasure(findRoom(start.roomId()), start.playerId());
+            case LogRecord.ContinuePlayerErasure step ->
+                erasures.continueErasure(findRoom(step.roomId()), step.roomId(), step.playerId());
             case LogRecord.AdvanceRetentionClock _ -> {
                 lifecycle.advanceClock();
                 yield true;

@@ -92,6 +92,32 @@ public record AnswerEvidence(
                 disqualified);
     }
 
+    /** Returns whether only the flags are observations. */
+    public boolean isErased() {
+        return allowanceMillis == Durations.UNKNOWN;
+    }
+
+    /** Returns evidence without measurements. Its round trip proves every win if {@code verified} is true, and otherwise none. */
+    public AnswerEvidence eraseMeasurements(boolean flagged, boolean verified) {
+        long unknown = Durations.UNKNOWN;
+        long roundTripMicros = verified ? 0 : Long.MAX_VALUE;
+        return new AnswerEvidence(
+                maxRoundTripMicros == unknown ? unknown : roundTripMicros,
+                unknown,
+                unknown,
+                unknown,
+                unknown,
+                unknown,
+                unknown,
+                false,
+                false,
+                flagged,
+                null,
+                unknown,
+                false,
+                false);
+    }
+
     public static AnswerEvidence read(BinaryReader reader) {
         int bits = reader.readByte();
         return new AnswerEvidence(

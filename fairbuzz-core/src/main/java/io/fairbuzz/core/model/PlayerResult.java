@@ -16,6 +16,13 @@ public record PlayerResult(
         int rank,
         @Nullable Boolean correct)
         implements Encodable {
+    /** Holds the position of an erased result, because the positions of the others are their ranks and cursors. */
+    public static final PlayerResult ERASED = new PlayerResult("", false, false, null, 0, null);
+
+    public boolean isErased() {
+        return playerId.isEmpty();
+    }
+
     public PlayerOutcome toOutcome() {
         return judged == null
                 ? PlayerOutcome.createUnanswered(eligible, passed)

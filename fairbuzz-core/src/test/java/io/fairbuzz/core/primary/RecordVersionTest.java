@@ -37,7 +37,7 @@ class RecordVersionTest extends StubReplicaEnvironment {
                 .filteredOn(type -> Stream.of(type.getDeclaredMethods())
                         .noneMatch(method -> method.getName().equals("getProtocolVersion")))
                 .as("the record types that are unchanged since release 0.2.0")
-                .hasSize(19);
+                .hasSize(18);
     }
 
     @Override

@@ -57,11 +57,20 @@ final class AnswerReports {
     }
 
     private static void putAnswer(ObjectNode target, JudgedAnswer judged) {
-        AnswerEvidence observed = judged.evidence();
+
         target.put("reaction_us", judged.answer().reactionMicros())
                 .put("choice", judged.answer().choice())
-                .put("refusal", getReasonName(judged.refusal()))
-                .put("round_trip_us", getKnownDuration(observed.maxRoundTripMicros()))
+                .put("refusal", getReasonName(judged.refusal()));
+        if (judged.evidence().isErased()) {
+            target.put("erased", true);
+        } else {
+            putMeasurements(target, judged.evidence());
+        }
+        judged.evidence().getFlags().forEach(target.putArray("flags")::add);
+    }
+
+    private static void putMeasurements(ObjectNode target, AnswerEvidence observed) {
+        target.put("round_trip_us", getKnownDuration(observed.maxRoundTripMicros()))
                 .put("min_round_trip_us", getKnownDuration(observed.minRoundTripMicros()))
                 .put("arrival_us", getKnownDuration(observed.arrivalMicros()))
                 .put("predicted_delay_ms", observed.predictedDelayMillis())
@@ -77,7 +86,6 @@ final class AnswerReports {
             target.put("usual_round_trip_us", observed.probes().usualRoundTripMicros())
                     .put("hold_us", getKnownDuration(observed.probes().holdMicros()));
         }
-        observed.getFlags().forEach(target.putArray("flags")::add);
     }
 
     private static @Nullable String getReasonName(@Nullable RefusalReason reason) {

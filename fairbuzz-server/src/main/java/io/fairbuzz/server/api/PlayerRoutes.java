@@ -55,6 +55,7 @@ final class PlayerRoutes {
                         request -> shards.createFencedWrites(getRoomId(request)).serveToken()),
                 new Route(HttpMethod.GET, ROOM_PATH + "/players", Access.READ, this::listPlayers),
                 new Route(HttpMethod.DELETE, ROOM_PATH + "/players/{player_id}", Access.WRITE, this::removePlayer),
+                new Route(HttpMethod.POST, ROOM_PATH + "/players/{player_id}/erase", Access.WRITE, this::erasePlayer),
                 new Route(
                         HttpMethod.PUT,
                         BAN_PATH,
@@ -119,6 +120,10 @@ final class PlayerRoutes {
     private CompletableFuture<FullHttpResponse> removePlayer(ApiRequest request) {
         String roomId = getRoomId(request);
         return shards.changeRoom(request, new HostRequest.RemovePlayer(roomId, parsePlayerId(request)));
+    }
+
+    private CompletableFuture<FullHttpResponse> erasePlayer(ApiRequest request) {
+        return shards.changeRoom(request, new HostRequest.ErasePlayer(getRoomId(request), parsePlayerId(request)));
     }
 
     private CompletableFuture<FullHttpResponse> setBan(ApiRequest request, @Nullable String reason) {

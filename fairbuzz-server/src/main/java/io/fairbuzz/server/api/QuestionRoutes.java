@@ -142,9 +142,12 @@ final class QuestionRoutes {
                         reply -> {
                             HostReply.AnswerList list = (HostReply.AnswerList) reply;
                             List<PlayerAnswer> answers = list.answers().stream()
+                                    .filter(answer -> !answer.result().isErased())
                                     .map(answer -> QuestionDocuments.describeAnswer(answer, list.close()))
                                     .toList();
-                            String next = list.hasMore() ? Integer.toString(offset + answers.size()) : null;
+                            String next = list.hasMore()
+                                    ? Integer.toString(offset + list.answers().size())
+                                    : null;
                             return Responses.createJson(HttpResponseStatus.OK, new AnswerPage(answers, next));
                         },
                         workers);

@@ -1,6 +1,7 @@
 package io.fairbuzz.server.shard;
 
 import io.fairbuzz.core.archive.KeyRange;
+import io.fairbuzz.core.archive.PlayerErasureStore;
 import io.fairbuzz.core.archive.RoomStore;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -23,11 +25,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Removes the bytes of deleted rooms from this node's stores, snapshots and logs. Each replica does so by itself, on one background thread. An
+ * Removes the bytes of deleted rooms and erased players from this node's stores, snapshots and logs. Each replica does so by itself, on one background thread. An
  * interrupted pass is repeated, because a room stays pending until the end of the pass.
  */
 public final class RoomEraser implements AutoCloseable {
@@ -58,7 +61,8 @@ public final class RoomEraser implements AutoCloseable {
         this.client = client;
         this.interval = interval;
         Gauge.builder("fairbuzz.erasure.pending.replicas", this::countPendingReplicas)
-                .description("Replicas on this node whose files may still hold data of a deleted room")
+                .description(
+                        "Replicas on this node whose files may still hold data of a deleted room or an erased player")
                 .register(registry);
         long pollMillis = Math.min(interval.toMillis(), MAX_POLL_INTERVAL.toMillis());
         executor.scheduleWithFixedDelay(this::pollReplicas, pollMillis, pollMillis, TimeUnit.MILLISECONDS);
@@ -79,6 +83,7 @@ public final class RoomEraser implements AutoCloseable {
         return hosted != null
                 && (!hosted.hasCaughtUp()
                         || !hosted.archive.getRooms().listPendingErasures(1).isEmpty()
+                        || hosted.archive.getPlayerErasures().hasPendingWork()
                         || replacedSnapshots.getOrDefault(shard, List.of()).stream()
                                 .anyMatch(Files::exists));
     }
@@ -94,8 +99,7 @@ public final class RoomEraser implements AutoCloseable {
                 Thread.currentThread().interrupt();
                 return;
             } catch (ExecutionException | TimeoutException | IOException | RuntimeException exception) {
-                LOGGER.warn(
-                        "The erasure of deleted rooms in shard {} will be retried: {}", shard, exception.toString());
+                LOGGER.warn("The erasure in shard {} will be retried: {}", shard, exception.toString());
             }
         }
     }
@@ -106,23 +110,29 @@ public final class RoomEraser implements AutoCloseable {
         awaitResult(hosted.applyDeferredEntries());
         if (startedAt - nextPassTimes.getOrDefault(shard, startedAt) < 0
                 || hosted.getLog().isRecovering()
-                || hosted.archive.getRooms().listPendingErasures(1).isEmpty()) {
+                || (hosted.archive.getRooms().listPendingErasures(1).isEmpty()
+                        && hosted.archive
+                                .getPlayerErasures()
+                                .listPendingCompactions(1)
+                                .isEmpty())) {
             return;
         }
         int roomCount;
         do {
             roomCount = runPass(shard, hosted);
-            LOGGER.info("Erased {} deleted rooms from shard {}", roomCount, shard);
-        } while (roomCount == MAX_ROOMS_PER_PASS);
+            LOGGER.info("Erased the deleted data of {} rooms from shard {}", roomCount, shard);
+        } while (roomCount >= MAX_ROOMS_PER_PASS);
         nextPassTimes.put(shard, startedAt + interval.toNanos());
     }
 
-    /** Returns the number of erased rooms. */
+    /** Returns the number of deleted rooms plus that of rooms with erased players. */
     private int runPass(int shard, HostedReplica hosted)
             throws InterruptedException, ExecutionException, TimeoutException, IOException {
         RoomStore rooms = hosted.archive.getRooms();
         ShardReplica replica = awaitResult(CompletableFuture.supplyAsync(hosted::getReplica, hosted.thread));
         List<String> roomIds = rooms.listPendingErasures(MAX_ROOMS_PER_PASS);
+        PlayerErasureStore players = hosted.archive.getPlayerErasures();
+        Map<String, Long> erasureCounts = players.listPendingCompactions(MAX_ROOMS_PER_PASS);
         // The log is truncated in whole segments, and only up to the snapshot before the latest.
         hosted.getLog().startNewSegment();
         // This also replaces the stored live state, which may hold the rooms' seats and questions.
@@ -130,7 +140,10 @@ public final class RoomEraser implements AutoCloseable {
 
         List<KeyRange> ranges = new ArrayList<>(RoomStore.listDataRanges(roomIds));
         ranges.forEach(hosted.store::deleteRange);
-        ranges.add(RoomStore.getSharedDataRange());
+        ranges.addAll(RoomStore.listDataRanges(erasureCounts.keySet().stream()
+                .filter(Predicate.not(Set.copyOf(roomIds)::contains))
+                .toList()));
+        ranges.addAll(RoomStore.listSharedDataRanges());
         // A compaction keeps every value that an open view, such as that of a backup, can read.
         hosted.store.awaitOpenViews().get(VIEW_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         if (!hosted.store.compactRanges(ranges)) {
@@ -140,16 +153,24 @@ public final class RoomEraser implements AutoCloseable {
         takeSnapshot(shard, hosted);
 
         for (String roomId : roomIds) {
-            awaitResult(CompletableFuture.runAsync(
-                    () -> {
-                        if (!replica.equals(hosted.getReplica())) {
-                            throw new IllegalStateException("the replica has installed another node's snapshot");
-                        }
-                        rooms.markErased(roomId);
-                    },
-                    hosted.thread));
+            updateStore(hosted, replica, () -> rooms.markErased(roomId));
         }
-        return roomIds.size();
+        for (Map.Entry<String, Long> room : erasureCounts.entrySet()) {
+            updateStore(hosted, replica, () -> players.markCompacted(room.getKey(), room.getValue()));
+        }
+        return roomIds.size() + erasureCounts.size();
+    }
+
+    private static void updateStore(HostedReplica hosted, ShardReplica replica, Runnable update)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        awaitResult(CompletableFuture.runAsync(
+                () -> {
+                    if (!replica.equals(hosted.getReplica())) {
+                        throw new IllegalStateException("the replica has installed another node's snapshot");
+                    }
+                    update.run();
+                },
+                hosted.thread));
     }
 
     /** Raft takes no snapshot unless an entry was applied since the last one. */

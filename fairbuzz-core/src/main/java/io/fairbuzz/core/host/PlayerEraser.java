@@ -1,0 +1,118 @@
+package io.fairbuzz.core.host;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.archive.PlayerErasure;
+import io.fairbuzz.core.archive.PlayerErasureStore;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.ShardState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A primary's part in erasing players. It has one step in flight at a time, so that no entry holds a replica's thread for long. */
+final class PlayerEraser {
+    private static final int MAX_RESUMED_COUNT = 1_000;
+
+    private final ShardState state;
+    private final PlayerErasureStore erasures;
+    private final PrimaryControl primary;
+    private final Function<String, HostReply> explainMissingRoom;
+
+    /** The erasures in round-robin order. The first one's step is in flight. */
+    private final Queue<HostRequest.ErasePlayer> queue = new ArrayDeque<>();
+
+    /** Has exactly the elements of {@link #queue} as keys. */
+    private final Map<HostRequest.ErasePlayer, List<Consumer<HostReply>>> pendingReplies = new HashMap<>();
+
+    private int uncommittedStartCount;
+
+    PlayerEraser(ShardState state, PrimaryControl primary, Function<String, HostReply> explainMissingRoom) {
+        this.state = state;
+        this.erasures = state.getArchive().getPlayerErasures();
+        this.primary = primary;
+        this.explainMissingRoom = explainMissingRoom;
+    }
+
+    /** Refuses while the player is part of an open question, whose result their removal could change. */
+    void submitRequest(HostRequest.ErasePlayer request, Consumer<HostReply> reply) {
+        primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> {
+            Room room = state.findRoom(request.roomId());
+            Question open = room == null ? null : room.getOpenQuestion();
+            if (room == null) {
+                reply.accept(explainMissingRoom.apply(request.roomId()));
+            } else if (open != null && open.mentionsPlayer(request.playerId())) {
+                reply.accept(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
+            } else {
+                primary.removePlayer(request.roomId(), request.playerId(), false);
+                // A late answer that has arrived is proposed by an earlier callback.
+                primary.runAfterCommit(() -> startErasure(request, reply));
+            }
+        });
+    }
+
+    /** Continues the erasures that an earlier primary or a backup left unfinished, or that awaited a ruling. */
+    void resumeErasures() {
+        for (PlayerErasure erasure : erasures.listErasures(MAX_RESUMED_COUNT)) {
+            enqueueErasure(new HostRequest.ErasePlayer(erasure.roomId(), erasure.playerId()), List.of());
+        }
+    }
+
+    /** Returns whether the committed roster may have an entry whose erasure is proposed. */
+    boolean hasUncommittedStart() {
+        return uncommittedStartCount > 0;
+    }
+
+    private void startErasure(HostRequest.ErasePlayer request, Consumer<HostReply> reply) {
+        // The player may have joined again during the last commit.
+        primary.removePlayer(request.roomId(), request.playerId(), false);
+        uncommittedStartCount++;
+        primary.commitRecord(new LogRecord.StartPlayerErasure(request.roomId(), request.playerId()), _ -> {
+            uncommittedStartCount--;
+            enqueueErasure(request, List.of(reply));
+        });
+    }
+
+    private void enqueueErasure(HostRequest.ErasePlayer request, List<Consumer<HostReply>> replies) {
+        List<Consumer<HostReply>> earlierReplies = pendingReplies.putIfAbsent(request, new ArrayList<>(replies));
+        if (earlierReplies != null) {
+            earlierReplies.addAll(replies);
+            return;
+        }
+        queue.add(request);
+        if (queue.size() == 1) {
+            proposeStep();
+        }
+    }
+
+    private void proposeStep() {
+        HostRequest.ErasePlayer request = queue.element();
+        primary.commitRecord(new LogRecord.ContinuePlayerErasure(request.roomId(), request.playerId()), continues -> {
+            queue.remove();
+            if (continues) {
+                queue.add(request);
+            }
+            if (!queue.isEmpty()) {
+                proposeStep();
+            }
+            if (!continues) {
+                sendReplies(request);
+            }
+        });
+    }
+
+    /** An erasure is unfinished here only if a question opened between the check of {@link #submitRequest} and its start. */
+    private void sendReplies(HostRequest.ErasePlayer request) {
+        HostReply result = erasures.findErasure(request.roomId(), request.playerId()) == null
+                ? new HostReply.Created(false)
+                : new HostReply.Failure(HostReply.Reason.QUESTION_OPEN);
+        requireNonNull(pendingReplies.remove(request)).forEach(reply -> reply.accept(result));
+    }
+}

@@ -1,0 +1,194 @@
+package io.fairbuzz.core.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.LateWinner;
+import io.fairbuzz.core.archive.PlayerErasure;
+import io.fairbuzz.core.archive.PlayerErasureStore;
+import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.timing.DelayFlags;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the records that erase one player from a room. They change no ranking and no outcome, and no later judgement finds another
+ * winner because of them.
+ */
+final class PlayerErasures {
+    /** In units of one question without lists or judgements. Replicas must agree on the steps, so the costs are part of the log's format. */
+    private static final int STEP_COST = 16;
+
+    private static final int JUDGEMENTS_PER_COST = 64;
+    private static final int LISTED_PLAYERS_PER_COST = 1_024;
+
+    /** Bounds the search for the runner-up of an erased answer. */
+    private static final int MAX_RIVAL_COUNT = 128;
+
+    private final Archive archive;
+    private final PlayerErasureStore erasures;
+
+    PlayerErasures(Archive archive) {
+        this.archive = archive;
+        this.erasures = archive.getPlayerErasures();
+    }
+
+    /** A repeated request keeps the progress of an unfinished erasure, so that retries after a timeout end. */
+    boolean startErasure(@Nullable Room room, String playerId) {
+        if (room == null) {
+            return false;
+        }
+        int lastQuestion = room.getLastQuestion();
+        // A restored room also has the bodies and judgements of questions that the backup holds no ruling of.
+        while (archive.findStoredBody(room.getId(), lastQuestion + 1) != null) {
+            lastQuestion++;
+        }
+        PlayerErasure unfinished = erasures.findErasure(room.getId(), playerId);
+        erasures.putErasure(new PlayerErasure(
+                room.getId(), playerId, unfinished == null ? 1 : unfinished.nextQuestion(), lastQuestion));
+        archive.getRoster().erasePlayer(room.getId(), playerId);
+        return true;
+    }
+
+    /** Returns false if the erasure has finished, or awaits the ruling of the open question. {@code room} is null if it is deleted. */
+    boolean continueErasure(@Nullable Room room, String roomId, String playerId) {
+        PlayerErasure erasure = erasures.findErasure(roomId, playerId);
+        if (erasure != null && room != null) {
+            Question open = room.getOpenQuestion();
+            int lastQuestion = erasure.lastQuestion();
+            int lastErasable = open != null && open.getNumber() == lastQuestion && open.mentionsPlayer(playerId)
+                    ? lastQuestion - 1
+                    : lastQuestion;
+            int question = erasure.nextQuestion();
+            for (int cost = 0; cost < STEP_COST && question <= lastErasable; question++) {
+                cost += eraseFromQuestion(room, question, playerId);
+            }
+            if (question <= lastQuestion) {
+                erasures.putErasure(new PlayerErasure(roomId, playerId, question, lastQuestion));
+                return question <= lastErasable;
+            }
+        }
+        // Also without a stored erasure, because this record has put the player's ID into the log.
+        erasures.finishErasure(roomId, playerId);
+        return false;
+    }
+
+    /** Returns the cost of the work. */
+    private int eraseFromQuestion(Room room, int question, String playerId) {
+        List<StoredJudgement> judgements = archive.listJudgements(room.getId(), question);
+        StoredJudgement disqualification = Judgements.findJudgement(judgements, playerId);
+        if (disqualification != null) {
+            archive.putJudgement(
+                    room.getId(),
+                    question,
+                    new StoredJudgement(
+                            disqualification.sequence(),
+                            playerId,
+                            PlayerErasure.ERASED_REASON,
+                            disqualification.outcome()));
+        }
+        int listedCount = eraseFromLists(room.getId(), question, playerId);
+        RulingHeader header = archive.findRuling(room.getId(), question);
+        if (header != null) {
+            boolean canWin =
+                    !room.isClosed() && disqualification == null && Judgements.findJudgement(judgements, null) == null;
+            archive.updateResult(
+                    header,
+                    playerId,
+                    (position, result) -> result.rank() > 0 || (canWin && isPossibleSuccessor(header, result))
+                            ? eraseEvidence(header, position, result, StoredJudgement.collectDisqualified(judgements))
+                            : PlayerResult.ERASED);
+            eraseLateAnswer(room.getId(), question, playerId, disqualification != null);
+        }
+        // Only some replicas have the body of a ruling of release 0.1.0.
+        boolean hasReplicatedBody = header == null || header.summary().closeReason() != null;
+        return 1
+                + judgements.size() / JUDGEMENTS_PER_COST
+                + (hasReplicatedBody ? listedCount / LISTED_PLAYERS_PER_COST : 0);
+    }
+
+    /** Keeps the body's hash, so that a retry of the opening still succeeds. Returns the former size of the lists. */
+    private int eraseFromLists(String roomId, int question, String playerId) {
+        QuestionSettings body = archive.findStoredBody(roomId, question);
+        if (body != null && body.listsPlayer(playerId)) {
+            archive.putQuestionBody(
+                    roomId,
+                    question,
+                    body.withPlayerLists(
+                            omitPlayer(body.excludedPlayers(), playerId),
+                            body.allowedPlayers() == null ? null : omitPlayer(body.allowedPlayers(), playerId),
+                            body.bodyHash()));
+        }
+        return body == null ? 0 : body.countListedPlayers();
+    }
+
+    private static List<String> omitPlayer(List<String> playerIds, String playerId) {
+        return playerIds.stream().filter(listedId -> !listedId.equals(playerId)).toList();
+    }
+
+    private void eraseLateAnswer(String roomId, int question, String playerId, boolean disqualified) {
+        if (archive.findLateAnswer(roomId, question, playerId) == null) {
+            return;
+        }
+        archive.deleteLateAnswer(roomId, question, playerId);
+        List<LateWinner> winners = archive.getLateWinners().listWinners(roomId, question);
+        for (int index = 0; index < winners.size(); index++) {
+            LateWinner winner = winners.get(index);
+            if (winner.playerId().equals(playerId)) {
+                archive.getLateWinners()
+                        .putWinner(
+                                roomId,
+                                question,
+                                index + 1,
+                                disqualified ? LateWinner.ERASED_AND_DISQUALIFIED : winner.withoutPlayer());
+            }
+        }
+    }
+
+    /** Returns whether disqualifications can make the unranked {@code result} the winner. */
+    private static boolean isPossibleSuccessor(RulingHeader header, PlayerResult result) {
+        return header.evidence().hasCollectionLimit()
+                && result.judged() != null
+                && result.judged().refusal() == null
+                && !Boolean.FALSE.equals(result.correct());
+    }
+
+    /** Replaces the measurements with the verdict that they would give a winner now. Later disqualifications only widen the margin. */
+    private PlayerResult eraseEvidence(
+            RulingHeader header, int position, PlayerResult result, Set<String> disqualified) {
+        long nextReactionMicros = findNextReaction(header, position, disqualified);
+        JudgedAnswer judged =
+                Judgements.flagSuccessor(header, position + 1, requireNonNull(result.judged()), nextReactionMicros);
+        AnswerEvidence erased = judged.evidence()
+                .eraseMeasurements(
+                        judged.evidence().unexplainedDelay(), DelayFlags.isVerified(judged, nextReactionMicros));
+        return result.withRank(result.rank(), new JudgedAnswer(judged.answer(), null, erased));
+    }
+
+    /** Returns the reaction time that limits the margin of the answer at {@code position}, or a lower bound of it. */
+    private long findNextReaction(RulingHeader header, int position, Set<String> disqualified) {
+        long limitMicros = Judgements.getMarginLimitMicros(header);
+        long reactionMicros = 0;
+        List<PlayerResult> rivals = archive.readResults(header, position + 1, MAX_RIVAL_COUNT);
+        for (PlayerResult rival : rivals) {
+            if (rival.isErased()) {
+                continue;
+            }
+            JudgedAnswer judged = rival.judged();
+            if (judged == null || judged.refusal() != null) {
+                return limitMicros;
+            }
+            reactionMicros = Math.min(limitMicros, judged.answer().reactionMicros());
+            if (!Boolean.FALSE.equals(rival.correct()) && !disqualified.contains(rival.playerId())) {
+                return reactionMicros;
+            }
+        }
+        return rivals.size() < MAX_RIVAL_COUNT ? limitMicros : reactionMicros;
+    }
+}
