@@ -63,7 +63,10 @@ export class ClusterConnection {
   async updateLiveUrl() {
     if (this.client.url === PAGE_BASE_URL && this.liveUrl === PAGE_BASE_URL) return;
     const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
-    const response = await fetch(`${PAGE_BASE_URL}/readyz`, { signal }).catch(() => undefined);
+    // A proxy's redirect to its maintenance page must not count as ready.
+    const response = await fetch(`${PAGE_BASE_URL}/readyz`, { signal, redirect: 'error', cache: 'no-store' }).catch(
+      () => undefined,
+    );
     if (response?.ok) {
       this.liveUrl = PAGE_BASE_URL;
       this.client.setUrls([PAGE_BASE_URL]); // Selects it for the next request.

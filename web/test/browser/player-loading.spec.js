@@ -1,3 +1,5 @@
+import { once } from 'node:events';
+import { request } from 'node:http';
 import { expect } from '@playwright/test';
 import { checkLayout, PHONE_VIEWPORT, test } from './support/fixtures.js';
 
@@ -29,4 +31,26 @@ test('a damaged join link shows a page, which repairs the link if its token is w
   await expect(page.getByRole('link')).toHaveCount(0);
   await page.goto(joinUrl.slice(0, -5));
   await expect(page.locator('#outcome')).toContainText('Ask the host for a new one');
+});
+
+test('a page serves HEAD and lists it in Allow, and the probe ignores an upgrade to h2c', async ({ cluster }) => {
+  /** @type {(path: string, options: import('node:http').RequestOptions) => Promise<import('node:http').IncomingMessage>} */
+  const sendRequest = async (path, options) => {
+    const [response] = await once(
+      request(cluster.nodes[0].http_url + path, { ...options, agent: false }).end(),
+      'response',
+    );
+    return response.resume();
+  };
+  const [get, head, post] = await Promise.all(
+    ['GET', 'HEAD', 'POST'].map((method) => sendRequest('/play', { method })),
+  );
+  expect({ ...head.headers, date: '' }).toEqual({ ...get.headers, date: '' });
+  expect([post.statusCode, post.headers.allow]).toEqual([405, 'GET, HEAD']);
+
+  const probe = await sendRequest('/v1/play', { headers: { connection: 'upgrade', upgrade: 'h2c' } });
+  expect(probe.statusCode).toBe(200);
+  const refusal = await sendRequest('/v1/play', { headers: { connection: 'upgrade', upgrade: 'h2c, WebSocket' } });
+  expect(refusal.statusCode).toBe(400);
+  expect(refusal.headers).toMatchObject({ 'sec-websocket-version': '13', date: expect.stringMatching(/ GMT$/) });
 });

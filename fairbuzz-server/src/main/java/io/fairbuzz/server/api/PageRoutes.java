@@ -78,8 +78,7 @@ final class PageRoutes {
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, file.contentSecurityPolicy())
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
                 .set("referrer-policy", "no-referrer");
-        if (status.equals(HttpResponseStatus.OK)
-                && negotiation.cachedEntityTags().contains(file.entityTag())) {
+        if (status.equals(HttpResponseStatus.OK) && negotiation.isCached(file.entityTag())) {
             response.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
             return response.replace(Unpooled.EMPTY_BUFFER).setStatus(HttpResponseStatus.NOT_MODIFIED);
         }

@@ -71,6 +71,9 @@ final class Router {
                 return decodeParameters(route, parameters, target, head);
             }
             allowedMethods.add(route.method().name());
+            if (route.method().equals(HttpMethod.GET)) {
+                allowedMethods.add(HttpMethod.HEAD.name());
+            }
         }
         if (target.rawPath().startsWith("/v1/")) {
             requireAccess(granted, Access.READ);

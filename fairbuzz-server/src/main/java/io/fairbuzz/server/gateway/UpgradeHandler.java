@@ -25,6 +25,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -98,11 +100,14 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** The key identifies a handshake whose Upgrade header a proxy has removed, which gets an explanatory 400. */
+    /**
+     * The key identifies a handshake whose Upgrade header a proxy has removed, which gets an explanatory 400. An offer of another
+     * protocol, such as h2c, is ignored.
+     */
     private static boolean isHandshake(HttpRequest request) {
         String uri = request.uri();
         return (uri.equals(PlayerProtocol.PATH) || uri.startsWith(PlayerProtocol.PATH + "?"))
-                && (request.headers().contains(HttpHeaderNames.UPGRADE)
+                && (request.headers().containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
                         || request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY));
     }
 
@@ -155,6 +160,7 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
                 HttpVersion.HTTP_1_1, HttpResponseStatus.BAD_REQUEST, Unpooled.copiedBuffer(HANDSHAKE_PROBLEM, UTF_8));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, "application/problem+json")
+                .set(HttpHeaderNames.DATE, Date.from(Instant.now()))
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, WEBSOCKET_VERSION)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());

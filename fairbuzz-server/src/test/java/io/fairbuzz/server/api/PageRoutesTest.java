@@ -7,8 +7,10 @@ import io.netty.buffer.ByteBufInputStream;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,14 +54,45 @@ class PageRoutesTest {
         }
     }
 
-    private static FullHttpResponse getPage(String path, String headerName, String headerValue) {
+    @Test
+    void comparesEntityTagsWeaklyInEveryFieldLine() {
+        String entityTag = getPage("/play", "accept", "*/*").headers().get("etag");
+
+        for (String[] lines : new String[][] {{"*"}, {entityTag.substring("W/".length())}, {"\"other\"", entityTag}}) {
+            assertThat(getPage("/play", "if-none-match", lines).status().code())
+                    .as(String.join(",", lines))
+                    .isEqualTo(304);
+        }
+        assertThat(getPage("/not-found", "if-none-match", "*").status().code()).isEqualTo(404);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "GZIP|gzip",
+                "x-gzip|gzip",
+                "identity;q=0, *|gzip",
+                "*;q=0, gzip;q=0.001|gzip",
+                "gzip;Q=0|",
+                "gzip\t;\tq=0|",
+                "*, gzip;q=0|",
+                "pack200-gzip|",
+                "''|"
+            })
+    void parsesAcceptEncoding(String codings, @Nullable String expectedCoding) {
+        assertThat(getPage("/play", "accept-encoding", codings).headers().get("content-encoding"))
+                .isEqualTo(expectedCoding);
+    }
+
+    private static FullHttpResponse getPage(String path, String headerName, String... lines) {
         Route route = new PageRoutes(Runnable::run)
                 .getRoutes().stream()
                         .filter(candidate -> candidate.segments().equals(Route.splitPath(path)))
                         .findFirst()
                         .orElseThrow();
         ContentNegotiation negotiation =
-                ContentNegotiation.parseHeaders(new DefaultHttpHeaders().set(headerName, headerValue));
+                ContentNegotiation.parseHeaders(new DefaultHttpHeaders().set(headerName, List.of(lines)));
         return route.handler()
                 .handleRequest(new ApiRequest(route, Map.of(), Map.of(), negotiation, new byte[0]))
                 .join();
