@@ -725,6 +725,7 @@ components:
       properties:
         room_id: {type: string}
         name: {type: [string, "null"]}
+        created_at: {type: string, description: "An RFC 3339 time, from one node's clock. Absent unless every node ran 0.3.0 or later then."}
         closed: {type: boolean}
         player_count: {type: integer}
         last_question: {type: integer}

@@ -14,6 +14,7 @@
  * @typedef {object} RoomSummary
  * @property {string} room_id
  * @property {string | null} [name]
+ * @property {string} [created_at] An RFC 3339 time. Only in a list, and only if every node ran 0.3.0 or later then.
  * @property {boolean} closed
  * @property {number} player_count
  * @property {number} last_question

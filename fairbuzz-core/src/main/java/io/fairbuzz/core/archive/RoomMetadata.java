@@ -3,18 +3,41 @@ package io.fairbuzz.core.archive;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.codec.NodeProtocol;
 import org.jspecify.annotations.Nullable;
 
-/** The properties of a room that no round depends on. {@code retentionSeconds} is 0 for a room that is kept for ever. */
-public record RoomMetadata(@Nullable String name, int retentionSeconds) implements Encodable {
+/**
+ * The properties of a room that no round depends on.
+ *
+ * @param retentionSeconds 0 for a room that is kept for ever
+ * @param createdAtEpochMillis on the wall clock of the node that took the request, for display only. It is 0 for a room that
+ *     was created before protocol version 3
+ */
+public record RoomMetadata(@Nullable String name, int retentionSeconds, long createdAtEpochMillis)
+        implements Encodable {
     public static final RoomMetadata NONE = new RoomMetadata(null, 0);
 
+    public RoomMetadata(@Nullable String name, int retentionSeconds) {
+        this(name, retentionSeconds, 0);
+    }
+
+    /** Returns this value unchanged if the cluster's {@code protocolVersion} cannot store the time. */
+    public RoomMetadata withCreationTime(long epochMillis, int protocolVersion) {
+        return protocolVersion >= NodeProtocol.VERSION_3 ? new RoomMetadata(name, retentionSeconds, epochMillis) : this;
+    }
+
     public static RoomMetadata read(BinaryReader reader) {
-        return new RoomMetadata(reader.readOptionalString(), reader.readInt());
+        String name = reader.readOptionalString();
+        long createdAtEpochMillis = reader.skipExtensionMarker() ? reader.readLong() : 0;
+        return new RoomMetadata(name, reader.readInt(), createdAtEpochMillis);
     }
 
     @Override
     public void write(BinaryWriter writer) {
-        writer.writeString(name).writeNumber(retentionSeconds);
+        writer.writeString(name);
+        if (createdAtEpochMillis != 0) {
+            writer.writeExtensionMarker().writeNumber(createdAtEpochMillis);
+        }
+        writer.writeNumber(retentionSeconds);
     }
 }

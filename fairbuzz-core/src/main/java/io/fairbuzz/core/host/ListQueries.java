@@ -142,12 +142,14 @@ final class ListQueries {
     private ListedRoom describeRoom(String roomId, RoomHeader header) {
         Room live = state.findLiveRoom(roomId);
         String name = header.metadata().name();
+        long createdAtEpochMillis = header.metadata().createdAtEpochMillis();
         return live == null
-                ? new ListedRoom(roomId, name, header.closed(), 0, header.lastRuled(), false)
+                ? new ListedRoom(roomId, name, header.closed(), createdAtEpochMillis, 0, header.lastRuled(), false)
                 : new ListedRoom(
                         roomId,
                         name,
                         live.isClosed(),
+                        createdAtEpochMillis,
                         live.getSeats().size(),
                         live.getLastQuestion(),
                         live.getOpenQuestion() != null);

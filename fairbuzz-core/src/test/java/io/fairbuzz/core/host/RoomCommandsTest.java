@@ -11,6 +11,7 @@ import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Question;
@@ -144,6 +145,23 @@ class RoomCommandsTest implements PrimaryControl {
                 .isSorted()
                 .doesNotHaveDuplicates()
                 .hasSize(300);
+    }
+
+    @Test
+    void listsCreationTimeOnlyFromProtocolVersion3() {
+        RoomMetadata metadata = new RoomMetadata("name", 60);
+        sendRequest(new HostRequest.CreateRoom("a", SETTINGS, metadata.withCreationTime(1_800_000_000_000L, 2)));
+        sendRequest(new HostRequest.CreateRoom("b", SETTINGS, metadata.withCreationTime(1_800_000_000_000L, 3)));
+        sendRequest(new HostRequest.CreateRoom("b", SETTINGS, metadata.withCreationTime(1_900_000_000_000L, 3)));
+        restartReplica();
+
+        assertThat(((HostReply.RoomList) sendRequest(new HostRequest.ListRooms("", 10))).rooms())
+                .map(ListedRoom::createdAtEpochMillis)
+                .containsExactly(0L, 1_800_000_000_000L);
+        assertThat(metadata.withCreationTime(1, 2).encode())
+                .as("the encoding of release 0.2.0")
+                .isEqualTo(
+                        new BinaryWriter().writeString("name").writeNumber(60).toByteArray());
     }
 
     @Test

@@ -6,6 +6,7 @@ import static io.fairbuzz.server.api.RouteParameters.getTextCursor;
 import static io.fairbuzz.server.api.RouteParameters.parseListLimit;
 
 import io.fairbuzz.core.archive.RoomClaim;
+import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
@@ -22,6 +23,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, lists, closes and deletes rooms. */
 final class RoomRoutes {
@@ -70,12 +73,14 @@ final class RoomRoutes {
     private CompletableFuture<FullHttpResponse> createRoom(ApiRequest request) {
         RequestDecoder.NewRoom room = RequestDecoder.decodeRoom(request.body(), defaultRetentionSeconds);
         String key = room.idempotencyKey();
+        RoomMetadata metadata =
+                room.metadata().withCreationTime(System.currentTimeMillis(), cluster.getProtocolVersion());
         return placer.createRoomId(room.expectedPlayerCount())
                 .thenCompose(roomId -> key == null
                         ? CompletableFuture.completedFuture(roomId)
                         : claimRoomId(key, new RoomClaim(roomId, room.bodyHash())))
                 .thenCompose(roomId -> shards.callRoom(
-                                roomId, new HostRequest.CreateRoom(roomId, room.settings(), room.metadata()))
+                                roomId, new HostRequest.CreateRoom(roomId, room.settings(), metadata))
                         .thenApply(
                                 reply -> describeCreation(roomId, key != null && ((HostReply.Created) reply).retry())));
     }
@@ -151,7 +156,8 @@ final class RoomRoutes {
                                         room.closed(),
                                         room.playerCount(),
                                         room.lastQuestion(),
-                                        room.questionOpen()));
+                                        room.questionOpen(),
+                                        formatCreationTime(room)));
                             }
                             return rooms.size() == limit && (list.hasMore() || shardIds.hasNext())
                                     ? CompletableFuture.completedFuture(
@@ -159,6 +165,12 @@ final class RoomRoutes {
                                     : collectRooms(shardIds, after, limit, rooms);
                         },
                         workers);
+    }
+
+    private static @Nullable String formatCreationTime(ListedRoom room) {
+        return room.createdAtEpochMillis() == 0
+                ? null
+                : Instant.ofEpochMilli(room.createdAtEpochMillis()).toString();
     }
 
     private CompletableFuture<FullHttpResponse> closeRoom(ApiRequest request) {
