@@ -2,6 +2,7 @@ import { createElement, getElement, updateChildren } from '../shared/dom.js';
 import { clearTransientErrors } from './actions.js';
 import { PAGE_BASE_URL } from './cluster-connection.js';
 import { describeError, isTransientError } from './error-text.js';
+import { updateNavigationLinks } from './navigation.js';
 /** @import { ClusterConnection } from './cluster-connection.js' */
 
 const STALE_AFTER_MS = 3500;
@@ -95,9 +96,7 @@ export class Poller {
     if (liveUrl !== PAGE_BASE_URL) notices.push(createFailoverNotice(liveUrl));
     updateChildren(getElement('notices'), notices);
     getElement('view').classList.toggle('stale', this.#isStale);
-    for (const link of document.querySelectorAll('nav a:not([aria-current])')) {
-      link.setAttribute('href', `${liveUrl}/${link.getAttribute('data-page')}`);
-    }
+    updateNavigationLinks(liveUrl);
   }
 
   #describeFailure() {
@@ -117,8 +116,8 @@ function createFailoverNotice(liveUrl) {
   return createElement(
     'p',
     { class: 'banner warning' },
-    `${location.host} is not available, so this page has moved to another node. To reload it, open `,
-    createElement('a', { href: pageUrl + location.hash, target: '_blank' }, pageUrl),
-    '.',
+    `${location.host} is not available, so this page has moved to another node. You can carry on here. Instead of reloading, open `,
+    createElement('a', { href: pageUrl + location.hash, target: '_blank', 'data-handoff': '' }, pageUrl),
+    ', which keeps you signed in.',
   );
 }

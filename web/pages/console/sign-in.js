@@ -1,16 +1,18 @@
 import { createElement, getElement } from '../shared/dom.js';
 import { addAction, showError } from './actions.js';
 import { ClusterConnection } from './cluster-connection.js';
+import { requestHandoff, serveHandoffs } from './tab-handoff.js';
 import { loadTabValue, saveTabValue } from './tab-state.js';
 import { isTransientError } from './error-text.js';
 
-/** Resolves once the server has accepted an API key from the URL fragment, the tab's state or the user. */
+/** Resolves once the server has accepted an API key from the URL fragment, the tab's state, its opener or the user. */
 export async function signIn() {
   // The key must leave the address bar also if its URL is pasted into an open page.
   addEventListener('hashchange', () => moveKeyFromFragment() && location.reload());
   moveKeyFromFragment();
   const connection = await connectWithSavedKey().catch(promptForApiKey);
   showError(undefined);
+  serveHandoffs();
   getElement('sign-out').hidden = false;
   addAction(getElement('sign-out'), () => {
     saveTabValue('apiKey', undefined);
@@ -29,13 +31,20 @@ function moveKeyFromFragment() {
   return true;
 }
 
-/** Retries throughout an outage, which says nothing about the key. */
-async function connectWithSavedKey() {
+function connectWithSavedKey() {
   const apiKey = loadTabValue('apiKey');
-  if (!apiKey) return promptForApiKey();
+  return apiKey ? retryThroughOutage(() => ClusterConnection.open(apiKey)) : promptForApiKey();
+}
+
+/**
+ * An outage says nothing about the key.
+ * @template T
+ * @param {() => Promise<T>} connect
+ */
+async function retryThroughOutage(connect) {
   for (;;) {
     try {
-      return await ClusterConnection.open(apiKey);
+      return await connect();
     } catch (error) {
       if (!isTransientError(error)) throw error;
       showError(error);
@@ -73,13 +82,21 @@ function promptForApiKey(previousError) {
   showError(previousError, alert);
   document.body.append(form);
   input.focus();
-  return new Promise((resolve) =>
-    addAction(form, async () => {
-      const apiKey = input.value.trim();
-      const connection = await ClusterConnection.open(apiKey);
-      saveTabValue('apiKey', apiKey);
+  return new Promise((resolve) => {
+    /** @param {Record<string, any>} values Saved in the tab if the server accepts their `apiKey`. */
+    async function connectWithValues(values) {
+      const connection = await ClusterConnection.open(values.apiKey);
+      for (const [name, value] of Object.entries(values)) saveTabValue(name, value);
       form.remove();
       resolve(connection);
-    }),
-  );
+    }
+
+    addAction(form, () => connectWithValues({ apiKey: input.value.trim() }));
+    requestHandoff().then(async (values) => {
+      if (!form.isConnected) return;
+      form.hidden = true;
+      await retryThroughOutage(() => connectWithValues(values)).catch((error) => showError(error, alert));
+      form.hidden = false;
+    });
+  });
 }

@@ -22,6 +22,10 @@ export function saveTabValue(name, value) {
   writeValues();
 }
 
+export function listTabValues() {
+  return { ...valuesByName };
+}
+
 function readValues() {
   try {
     return { ...JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? '{}'), ...history.state };

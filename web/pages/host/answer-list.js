@@ -2,9 +2,10 @@ import { addAction, createActionButton } from '../console/actions.js';
 import { createBadge, createElement, createUserText, getElement, updateChildren } from '../shared/dom.js';
 import { formatDuration } from '../shared/format.js';
 import { createChart, findWinnerByArrival } from './chart.js';
+import { describeMissingRank, isAccepted, listFlags } from './evidence-text.js';
 import { reviewAnswer } from './judgements.js';
 import { readListStart } from './paging.js';
-import { describeFlag, describeMissingRank, TIE_EXPLANATION } from './result-text.js';
+import { describeFlag, TIE_EXPLANATION } from './result-text.js';
 /** @import { PlayerAnswer, QuestionState, Room } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
 
@@ -90,8 +91,9 @@ export class AnswerList {
       answers.filter((answer) => !isCharted(answer)).map((answer) => createElement('li', {}, createRow(answer))),
     );
 
-    const arrivalWinner = hasMore || state.outcome?.judgements.length ? undefined : findWinnerByArrival(ranking);
-    const flags = new Set(ranking.flatMap((answer) => answer.evidence.flags ?? []));
+    const arrivalWinner =
+      hasMore || state.outcome?.judgements.length ? undefined : findWinnerByArrival(answers.filter(isAccepted));
+    const flags = new Set(answers.flatMap((answer) => listFlags(answer, state)));
     const canJudge = !this.#selection?.isFinal && !state.outcome?.voided;
     const notes = [
       ...(arrivalWinner && arrivalWinner !== winner
@@ -140,7 +142,7 @@ function createAnswerLabel(answer, state, isTied) {
     choice.textContent ? choice : '',
     isDisqualified ? createBadge('disqualified', 'failure') : '',
     answer.status === 'refused' ? createBadge('refused', 'failure') : '',
-    evidence.flags?.length ? createBadge('flagged', 'warning') : '',
+    listFlags(answer, state).length > 0 ? createBadge('flagged', 'warning') : '',
     isTied ? createBadge('tie') : '',
     rank ? '' : createElement('small', {}, describeMissingRank(answer, state)),
   );

@@ -4,11 +4,11 @@ import { formatDuration } from '../shared/format.js';
 
 /**
  * Returns the player whose correct answer arrived first, or `undefined` if a failover made an arrival time unknown.
- * @param {PlayerAnswer[]} ranking
+ * @param {PlayerAnswer[]} answers The accepted answers.
  */
-export function findWinnerByArrival(ranking) {
-  if (ranking.some((answer) => getArrivalUs(answer) === undefined)) return undefined;
-  return sortByArrival(ranking).find((answer) => answer.correct !== false)?.player_id;
+export function findWinnerByArrival(answers) {
+  if (answers.some((answer) => getArrivalUs(answer) === undefined)) return undefined;
+  return sortByArrival(answers).find((answer) => answer.correct !== false)?.player_id;
 }
 
 /**

@@ -1,6 +1,6 @@
 import { createElement } from '../shared/dom.js';
 import { showDialog } from './dialog.js';
-import { describeEvidence } from './result-text.js';
+import { describeEvidence, isAccepted } from './evidence-text.js';
 import { parseText } from './text-input.js';
 /** @import { QuestionState } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
@@ -25,10 +25,10 @@ export async function voidQuestion({ client, roomId, refreshView }, question) {
  * @param {{state: QuestionState, isFinal: boolean}} selection A ruled question; `isFinal` if its room is closed.
  */
 export async function reviewAnswer({ client, roomId, refreshView }, playerId, { state, isFinal }) {
-  const report = await client.getAnswer(roomId, state.question, playerId);
+  const report = { ...(await client.getAnswer(roomId, state.question, playerId)), player_id: playerId };
   const sentences = describeEvidence(report, state).map((sentence) => createElement('li', {}, sentence));
   const isJudged = state.outcome?.voided || state.outcome?.judgements.some(({ player_id }) => player_id === playerId);
-  const canDisqualify = report.status === 'ranked' && !isJudged && !isFinal;
+  const canDisqualify = isAccepted(report) && !isJudged && !isFinal;
   const title = `${playerId}, question ${state.question}`;
   const content = [createElement('ul', { class: 'bullets' }, ...sentences)];
   const confirmation = canDisqualify ? { label: 'Disqualify…', dismissLabel: 'Close' } : undefined;
@@ -36,7 +36,7 @@ export async function reviewAnswer({ client, roomId, refreshView }, playerId, { 
   await confirmJudgement(
     'Disqualify',
     playerId,
-    'If they won this question, the next fastest correct answer wins it.',
+    'If they won this question, the next fastest correct answer wins it, if there is one.',
     (reason) => client.disqualifyPlayer(roomId, state.question, playerId, reason),
   );
   await refreshView();

@@ -1,4 +1,4 @@
-const MAX_PAGE_SIZE = 1000;
+export const MAX_PAGE_SIZE = 1000;
 
 /**
  * Reads the start of a list, so that a room or cluster of any size costs a bounded number of requests.

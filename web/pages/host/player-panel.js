@@ -56,12 +56,12 @@ export class PlayerPanel {
     });
   }
 
-  /** Returns the number of listed players who keep a seat without a connection. */
+  /** Returns the listed players, by name. */
   async readPlayers() {
     const { items, hasMore } = await this.#listPlayers(this.#maxPlayerCount);
     this.#players = items.sort((left, right) => left.player_id.localeCompare(right.player_id, 'en', { numeric: true }));
     this.#moreButton.hidden = !hasMore;
-    return items.filter((player) => player.presence === 'away').length;
+    return this.#players;
   }
 
   /** @param {Room} room */

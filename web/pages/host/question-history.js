@@ -1,12 +1,15 @@
 import { addAction, createActionButton } from '../console/actions.js';
 import { createElement, createUserText, getElement, updateChildren } from '../shared/dom.js';
-import { getQuestionText } from './result-text.js';
-/** @import { QuestionState } from '../../host-client/index.js' */
+import { MAX_PAGE_SIZE } from './paging.js';
+import { describeVerification, getQuestionText } from './result-text.js';
+/** @import { QuestionState, Room } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
 
 const PAGE_SIZE = 100;
 /** A ruled question changes only by a judgement, so the unselected ones are read again only this often. */
 const FULL_REFRESH_INTERVAL_MS = 10_000;
+/** The same for the questions that are too old to be listed, but count in the standings. */
+const UNLISTED_REFRESH_INTERVAL_MS = 60_000;
 
 /** The list of a room's questions, newest first. A new question takes the selection. */
 export class QuestionHistory {
@@ -20,6 +23,8 @@ export class QuestionHistory {
   #lastQuestion = 0;
   #selectedQuestion = 0;
   #fullRefreshAtMs = -Infinity;
+  #unlistedRefreshAtMs = -Infinity;
+  #isFinal = false;
 
   /**
    * @param {RoomContext} context
@@ -37,13 +42,17 @@ export class QuestionHistory {
 
   /**
    * Returns the selected question, or `undefined` if the room has none.
-   * @param {number} lastQuestion
+   * @param {Room} room
    */
-  async refreshQuestions(lastQuestion) {
+  async refreshQuestions({ last_question: lastQuestion, closed }) {
     const omittedCount = Math.max(0, lastQuestion - this.#maxQuestionCount);
     const hasNewQuestion = lastQuestion > this.#lastQuestion;
-    if (hasNewQuestion || performance.now() - this.#fullRefreshAtMs > FULL_REFRESH_INTERVAL_MS) {
-      await this.#readQuestionsAfter(omittedCount);
+    if (closed !== this.#isFinal || performance.now() - this.#unlistedRefreshAtMs > UNLISTED_REFRESH_INTERVAL_MS) {
+      await this.#readQuestionsAfter(0);
+      [this.#isFinal, this.#unlistedRefreshAtMs] = [closed, performance.now()];
+    } else if (hasNewQuestion || performance.now() - this.#fullRefreshAtMs > FULL_REFRESH_INTERVAL_MS) {
+      // The question that was the last one may have been open when it was read.
+      await this.#readQuestionsAfter(Math.min(omittedCount, Math.max(0, this.#lastQuestion - 1)));
     } else if (lastQuestion > 0) {
       await Promise.all(
         [...new Set([this.#selectedQuestion, lastQuestion])].map((question) => this.#readQuestion(question)),
@@ -51,20 +60,25 @@ export class QuestionHistory {
     }
     if (hasNewQuestion) this.#selectedQuestion = this.#lastQuestion = lastQuestion;
 
-    const states = [...this.#statesByQuestion.values()].reverse();
+    const states = this.listStates().slice(omittedCount).reverse();
     const items = states.map((state) => createElement('li', {}, this.#createButton(state)));
     updateChildren(this.#list, items.length > 0 ? items : [createElement('li', { class: 'muted' }, 'None yet.')]);
     this.#moreButton.hidden = omittedCount === 0;
     return this.#statesByQuestion.get(this.#selectedQuestion);
   }
 
+  /** Returns all questions of the room, oldest first. */
+  listStates() {
+    return [...this.#statesByQuestion.values()];
+  }
+
   /** @param {number} after */
   async #readQuestionsAfter(after) {
-    const statesByQuestion = new Map();
-    for await (const state of this.#context.client.listQuestions(this.#context.roomId, { after: after || undefined })) {
-      statesByQuestion.set(state.question, state);
+    const { client, roomId } = this.#context;
+    for await (const state of client.listQuestions(roomId, { after: after || undefined, limit: MAX_PAGE_SIZE })) {
+      this.#statesByQuestion.set(state.question, state);
     }
-    [this.#statesByQuestion, this.#fullRefreshAtMs] = [statesByQuestion, performance.now()];
+    this.#fullRefreshAtMs = performance.now();
   }
 
   /** @param {number} question */
@@ -92,5 +106,6 @@ export class QuestionHistory {
 function summarizeOutcome({ outcome }) {
   if (!outcome) return ['Open'];
   if (outcome.winner === null) return [outcome.voided ? 'Voided' : 'No winner'];
-  return [createUserText(outcome.winner), outcome.winner_flags.length > 0 ? ' won (flagged)' : ' won'];
+  const { label, severity } = describeVerification(outcome);
+  return [createUserText(outcome.winner), severity === 'warning' ? ` won (${label})` : ' won'];
 }

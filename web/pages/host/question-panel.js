@@ -11,7 +11,7 @@ import { formatDuration, parsePrompt } from '../shared/format.js';
 import { AnswerList } from './answer-list.js';
 import { createChoiceItem } from './choice-item.js';
 import { voidQuestion } from './judgements.js';
-import { describeJudgement, describeVerification, getQuestionText } from './result-text.js';
+import { describeJudgement, describeMissingWinner, describeVerification, getQuestionText } from './result-text.js';
 /** @import { Outcome, QuestionState, Room } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
 
@@ -52,7 +52,7 @@ export class QuestionPanel {
     this.#openedAtMs = Math.min(this.#openedAtMs, performance.now() - (state?.age_ms ?? -Infinity));
     this.#state = state;
     updateChildren(this.#heading, state ? this.#createHeading(state) : createIntroduction());
-    updateChildren(this.#verdict, state?.outcome ? createVerdict(state.outcome) : []);
+    updateChildren(this.#verdict, state?.outcome ? createVerdict(state, state.outcome) : []);
     this.#showProgress();
     await this.#answerList.showAnswers(state, room);
   }
@@ -77,7 +77,7 @@ export class QuestionPanel {
         createElement(
           'p',
           { class: 'overline' },
-          `Question ${question}${body?.close_after ? ' · first buzz' : ''}${open ? ' · open' : ''}`,
+          `Question ${question}${formatMode(body?.close_after?.answer_count)}${open ? ' · open' : ''}`,
         ),
         outcome?.voided
           ? ''
@@ -105,6 +105,12 @@ export class QuestionPanel {
   }
 }
 
+/** @param {number | undefined} answerCount The number of correct answers that end the question. */
+function formatMode(answerCount) {
+  if (answerCount === undefined) return '';
+  return answerCount === 1 ? ' · first buzz' : ` · first ${answerCount} buzzes`;
+}
+
 /** @param {number} remainingMs */
 function formatRemainingTime(remainingMs) {
   if (remainingMs === Infinity) return 'Unknown';
@@ -123,9 +129,12 @@ function createIntroduction() {
   ];
 }
 
-/** @param {Outcome} outcome */
-function createVerdict(outcome) {
-  const { winner_entry: entry, voided, ranked_count: rankedCount } = outcome;
+/**
+ * @param {QuestionState} state
+ * @param {Outcome} outcome
+ */
+function createVerdict(state, outcome) {
+  const { winner_entry: entry } = outcome;
   const judgements = outcome.judgements.map((judgement) =>
     createElement('p', { 'data-severity': 'warning' }, describeJudgement(judgement)),
   );
@@ -137,15 +146,7 @@ function createVerdict(outcome) {
       ` reported ${formatDuration(reaction_us)} after the question had closed, which would have won.`,
     ),
   );
-  if (!entry) {
-    const cause =
-      rankedCount === 0 ? 'no answer was accepted' : `no correct answer${judgements.length > 0 ? ' remains' : ''}`;
-    return [
-      createElement('h3', {}, voided ? 'Voided: nobody wins' : `No winner: ${cause}`),
-      ...judgements,
-      ...lateWinners,
-    ];
-  }
+  if (!entry) return [createElement('h3', {}, describeMissingWinner(state)), ...judgements, ...lateWinners];
   const title = createElement(
     'h3',
     {},

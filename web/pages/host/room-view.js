@@ -1,5 +1,6 @@
 import { addAction } from '../console/actions.js';
 import { Poller } from '../console/poller.js';
+import { saveCurrentRoom } from '../console/navigation.js';
 import { getElement, setText } from '../shared/dom.js';
 import { formatCount } from '../shared/format.js';
 import { showDialog } from './dialog.js';
@@ -8,6 +9,7 @@ import { PlayerPanel } from './player-panel.js';
 import { QuestionForm } from './question-form.js';
 import { QuestionHistory } from './question-history.js';
 import { QuestionPanel } from './question-panel.js';
+import { StandingsPanel } from './standings-panel.js';
 /** @import { HostClient } from '../../host-client/index.js' */
 /** @import { ClusterConnection } from '../console/cluster-connection.js' */
 
@@ -29,6 +31,8 @@ export class RoomView {
   #questionPanel;
   #history;
   #playerPanel;
+  #signal;
+  #standingsPanel = new StandingsPanel();
   #name = getElement('room-name');
   #summary = getElement('room-summary');
   #panels = getElement('room-panels');
@@ -41,6 +45,7 @@ export class RoomView {
    * @param {AbortSignal} signal
    */
   constructor(connection, roomId, signal) {
+    this.#signal = signal;
     this.#poller = new Poller(connection, () => this.#refreshRoom(), signal);
     this.#context = { client: connection.client, roomId, refreshView: () => this.#poller.refreshNow() };
     this.#joinLinks = new JoinLinks(connection, roomId);
@@ -59,7 +64,9 @@ export class RoomView {
   /** @returns {Promise<void>} */
   async #refreshRoom() {
     const { client, roomId } = this.#context;
-    const [room, absentCount] = await Promise.all([client.getRoom(roomId), this.#playerPanel.readPlayers()]);
+    const [room, players] = await Promise.all([client.getRoom(roomId), this.#playerPanel.readPlayers()]);
+    if (!this.#signal.aborted) saveCurrentRoom(room);
+    const absentCount = players.filter((player) => player.presence === 'away').length;
     const connectedCount = Math.max(0, room.player_count - absentCount);
     const state = room.closed ? 'Ended: all results are final' : `${formatCount(connectedCount, 'player')} connected`;
     setText(this.#name, room.name ?? 'Room');
@@ -71,7 +78,10 @@ export class RoomView {
     await Promise.all([
       this.#questionForm.showRoom(room, connectedCount),
       this.#playerPanel.showPlayers(room),
-      this.#history.refreshQuestions(room.last_question).then((state) => this.#questionPanel.showQuestion(state, room)),
+      this.#history.refreshQuestions(room).then((state) => {
+        this.#standingsPanel.showStandings(this.#history.listStates(), players, room.closed);
+        return this.#questionPanel.showQuestion(state, room);
+      }),
     ]);
   }
 

@@ -1,6 +1,8 @@
 import { expect } from '@playwright/test';
 import { checkLayout, test } from './support/fixtures.js';
 import { CAPITAL_QUESTION } from './support/questions.js';
+import { Room } from './support/room.js';
+import { joinScriptedPlayers } from './support/scripted-players.js';
 
 test('a disqualification and a void reach the host, the players and the spectator screen', async ({
   host,
@@ -76,4 +78,39 @@ test('the host voids an open question, removes a player and ends the quiz', asyn
   await expect(host.summary).toContainText('all results are final');
   await expect(host.questionText).toBeHidden();
   await checkLayout(page, 'host-ended');
+});
+
+test('the evidence of a buzzer question stays true while its winners are disqualified', async ({
+  host,
+  page,
+  context,
+  cluster,
+}) => {
+  // The allowance keeps a stall of the test machine from making a player silent.
+  const room = new Room(
+    cluster,
+    (await cluster.callApi('POST', 'rooms', { min_allowance_ms: 5000, max_link_delay_ms: 5000 })).room_id,
+  );
+  await joinScriptedPlayers(context, room, [
+    { playerId: 'Ada', reactionMs: 100, delayMs: 600 },
+    { playerId: 'Bo', reactionMs: 400 },
+    { playerId: 'Cut off', passesAtCutoff: true },
+    { playerId: 'Silent' },
+  ]);
+  await host.openRoom(room.getHostUrl());
+  await room.openQuestion({ answer_window_ms: 30_000, close_after: { answer_count: 1, trailing_ms: 0 } });
+  await expect(host.verdict).toContainText('Ada won');
+  await expect(host.panel).toContainText('By arrival order, Bo would have won.');
+  await expect(host.getAnswerRow('Bo')).toContainText('Too far behind');
+
+  await room.callApi('PUT', 'questions/1/disqualifications/Ada', { reason: 'test' });
+  await expect(host.getAnswerRow('Bo')).toContainText('Next fastest after a disqualification');
+  await host.getAnswerRow('Bo').click();
+  await expect(host.dialog).toContainText(/Wins this question.*from 30 s to .*stopped waiting for 1 player/s);
+  await checkLayout(page, 'host-buzzer-evidence');
+  await host.clickButton('Disqualify…');
+  await host.submitReason('Also a script');
+  await expect(host.verdict).toContainText('No winner: no answer remains');
+  await expect(host.getAnswerRow('Bo')).toContainText('disqualified');
+  await expect(host.getAnswerRow('Cut off')).toContainText('cut off by a faster answer');
 });

@@ -2,8 +2,9 @@
 /** @import { Room } from './room.js' */
 
 /**
- * `delayMs`, from the prompt to the sending, defaults to `reactionMs`. Without `reactionMs`, the player is silent.
- * @typedef {{playerId: string, reactionMs?: number, delayMs?: number, choice?: string}} PlayerScript
+ * `delayMs`, from the prompt to the sending, defaults to `reactionMs`. Without `reactionMs`, the player is silent, or
+ * with `passesAtCutoff` passes on a `cutoff` frame.
+ * @typedef {{playerId: string, reactionMs?: number, delayMs?: number, choice?: string, passesAtCutoff?: boolean}} PlayerScript
  */
 
 /**
@@ -27,7 +28,7 @@ export async function joinScriptedPlayers(context, room, scripts) {
 
 /** @param {(PlayerScript & {token: string, endpoints: string[]})[]} players */
 async function runPlayers(players) {
-  for (const { token, endpoints, reactionMs, delayMs = reactionMs, choice } of players) {
+  for (const { token, endpoints, reactionMs, delayMs = reactionMs, choice, passesAtCutoff } of players) {
     const socket = new WebSocket(endpoints[0]);
     const sendMessage = (/** @type {object} */ message) => socket.send(JSON.stringify(message));
     socket.onopen = () => sendMessage({ type: 'join', token, session_id: 'scripted' });
@@ -37,6 +38,7 @@ async function runPlayers(players) {
         const { type, id, question, stamp } = JSON.parse(data);
         if (type === 'welcome') resolve(undefined);
         if (type === 'ping') sendMessage({ type: 'pong', id });
+        if (type === 'cutoff' && passesAtCutoff) sendMessage({ type: 'pass', question });
         if (type !== 'prompt' || reactionMs === undefined) return;
         setTimeout(
           () => sendMessage({ type: 'answer', question, stamp, reaction_us: reactionMs * 1000, choice }),
