@@ -12,6 +12,8 @@
 
   <properties>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>
+    <!-- The install plugin fails on a module without a JAR. -->
+    <maven.install.skip>true</maven.install.skip>
   </properties>
 
   <dependencies>
