@@ -133,7 +133,8 @@ final class RequestDecoder {
                         "player_ids",
                         HostLimits.MAX_TOKEN_COUNT,
                         PlayerIdentity::isValidSubject,
-                        PLAYER_ID_REQUIREMENT + ", other than the URL path segments \".\" and \"..\""),
+                        PLAYER_ID_REQUIREMENT
+                                + ", in which no part between slashes is \".\" or \"..\", which a URL cannot hold"),
                 fields.getInteger(
                         "lifetime_s", HostLimits.DEFAULT_TOKEN_LIFETIME_S, 1, HostLimits.MAX_TOKEN_LIFETIME_S),
                 fields.findString(

@@ -166,9 +166,9 @@ class RequestDecoderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".", ".."})
+    @ValueSource(strings = {".", "..", "../../ana", "a/../b", "a/..", "./a", "a/./b"})
     void rejectsAPlayerIdThatNoUrlCanAddress(String playerId) {
-        assertThatThrownBy(() -> decodePlayerIds(List.of("...", playerId)))
+        assertThatThrownBy(() -> decodePlayerIds(List.of(".../a../.b//c", playerId)))
                 .hasMessageContainingAll("player_ids[1]", "URL");
     }
 

@@ -67,6 +67,7 @@ class ClientSecurityTest {
                 "{'sub':'ana','room_id':'r','exp':9999999999,'aud':['billing','chat']}",
                 "{'sub':'ana','room_id':'r','exp':9999999999,'aud':1}",
                 "{'sub':'ana','room_id':'r','exp':9999999999,'role':'viewer'}",
+                "{'sub':'../ana','room_id':'r','exp':9999999999}",
                 "{'sub':'..','room_id':'r','exp':9999999999}",
                 "null"
             })
