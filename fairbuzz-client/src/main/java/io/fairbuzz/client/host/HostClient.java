@@ -122,7 +122,7 @@ public final class HostClient implements AutoCloseable {
     /** Ends the player's connections and frees the seat. A valid token can join again. */
     public CompletableFuture<Void> removePlayer(String roomId, String playerId) {
         return sendCommand(
-                roomId, HttpMethod.DELETE, getRoomPath(roomId) + "/players/" + encodeComponent(playerId), null);
+                roomId, HttpMethod.DELETE, getRoomPath(roomId) + "/players/" + encodeSegment(playerId), null);
     }
 
     /**
@@ -131,10 +131,7 @@ public final class HostClient implements AutoCloseable {
      */
     public CompletableFuture<Void> erasePlayer(String roomId, String playerId) {
         return sendCommand(
-                roomId,
-                HttpMethod.POST,
-                getRoomPath(roomId) + "/players/" + encodeComponent(playerId) + "/erase",
-                null);
+                roomId, HttpMethod.POST, getRoomPath(roomId) + "/players/" + encodeSegment(playerId) + "/erase", null);
     }
 
     public CompletableFuture<Void> banPlayer(String roomId, String playerId, String reason) {
@@ -204,7 +201,7 @@ public final class HostClient implements AutoCloseable {
 
     public CompletableFuture<AnswerReport> getAnswer(String roomId, int question, String playerId) {
         return readDocument(
-                getQuestionPath(roomId, question) + "/answers/" + encodeComponent(playerId), AnswerReport.class);
+                getQuestionPath(roomId, question) + "/answers/" + encodeSegment(playerId), AnswerReport.class);
     }
 
     public CompletableFuture<AnswerPage> listAnswers(String roomId, int question, @Nullable String after, int limit) {
@@ -218,7 +215,7 @@ public final class HostClient implements AutoCloseable {
 
     public CompletableFuture<Judgement> disqualifyPlayer(String roomId, int question, String playerId, String reason) {
         return sendJudgement(
-                getQuestionPath(roomId, question) + "/disqualifications/" + encodeComponent(playerId), reason);
+                getQuestionPath(roomId, question) + "/disqualifications/" + encodeSegment(playerId), reason);
     }
 
     /** Returns a ruled question's current winner, with its judgements applied. */
@@ -245,13 +242,13 @@ public final class HostClient implements AutoCloseable {
 
     /** Reads the rulings after {@code cursor} (null: from the start), waiting up to {@code waitMs} for the first. */
     public CompletableFuture<FeedPage> readFeed(String partition, @Nullable String cursor, int waitMs, int limit) {
-        return pollFeed(encodeComponent(partition), cursor, waitMs, limit, FeedPage.class);
+        return pollFeed(encodeSegment(partition), cursor, waitMs, limit, FeedPage.class);
     }
 
     /** Like {@link #readFeed}, and with the same cursors, for all events: rulings, judgements and the end of rooms. */
     public CompletableFuture<FeedEventPage> readFeedEvents(
             String partition, @Nullable String cursor, int waitMs, int limit) {
-        return pollFeed(encodeComponent(partition) + "/events", cursor, waitMs, limit, FeedEventPage.class);
+        return pollFeed(encodeSegment(partition) + "/events", cursor, waitMs, limit, FeedEventPage.class);
     }
 
     /**
@@ -361,15 +358,26 @@ public final class HostClient implements AutoCloseable {
     }
 
     private static String getBanPath(String roomId, String playerId) {
-        return getRoomPath(roomId) + "/bans/" + encodeComponent(playerId);
+        return getRoomPath(roomId) + "/bans/" + encodeSegment(playerId);
     }
 
     private static String getRoomPath(String roomId) {
-        return "/v1/rooms/" + encodeComponent(roomId);
+        return "/v1/rooms/" + encodeSegment(roomId);
     }
 
     private static String getQuestionPath(String roomId, int question) {
         return getRoomPath(roomId) + "/questions/" + question;
+    }
+
+    /** A proxy resolves "." and "..", so that removing the player ".." would delete the room. A lone surrogate would become "?". */
+    private static String encodeSegment(String id) {
+        if (id.isEmpty()
+                || id.equals(".")
+                || id.equals("..")
+                || !UTF_8.newEncoder().canEncode(id)) {
+            throw new IllegalArgumentException("the ID \"" + id + "\" is not a valid path segment");
+        }
+        return encodeComponent(id);
     }
 
     private static String encodeComponent(String text) {

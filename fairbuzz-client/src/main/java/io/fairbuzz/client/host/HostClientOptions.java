@@ -26,7 +26,8 @@ public record HostClientOptions(
             throw new IllegalArgumentException("nodeUrls is empty");
         }
         for (URI url : nodeUrls) {
-            if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
+            if (url.getHost() == null
+                    || !("http".equalsIgnoreCase(url.getScheme()) || "https".equalsIgnoreCase(url.getScheme()))) {
                 throw new IllegalArgumentException("nodeUrls contains " + url + ", which is not an http or https URL");
             }
         }

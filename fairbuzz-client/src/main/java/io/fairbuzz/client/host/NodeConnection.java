@@ -8,10 +8,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
@@ -21,7 +25,10 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.Date;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -109,12 +116,32 @@ final class NodeConnection extends SimpleChannelInboundHandler<FullHttpResponse>
             abortConnection(response.decoderResult().cause());
             return;
         }
+        if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
+            return;
+        }
         CompletableFuture<HostResponse> pendingResponse = pendingResponses.remove();
         lastProgressNanos = System.nanoTime();
         if (!HttpUtil.isKeepAlive(response)) {
             context.close();
         }
-        pendingResponse.complete(new HostResponse(response.status().code(), ByteBufUtil.getBytes(response.content())));
+        pendingResponse.complete(new HostResponse(
+                response.status().code(),
+                ByteBufUtil.getBytes(response.content()),
+                parseRetryAfter(response.headers())));
+    }
+
+    /** The value is a number of seconds or a date (RFC 9110, section 10.2.3). */
+    private static Duration parseRetryAfter(HttpHeaders headers) {
+        String value = headers.get(HttpHeaderNames.RETRY_AFTER);
+        if (value == null) {
+            return Duration.ZERO;
+        }
+        if (value.matches("\\d{1,18}")) {
+            return Duration.ofSeconds(Long.parseLong(value));
+        }
+        Date date = DateFormatter.parseHttpDate(value);
+        Duration delay = date == null ? Duration.ZERO : Duration.between(Instant.now(), date.toInstant());
+        return delay.isNegative() ? Duration.ZERO : delay;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -58,10 +59,14 @@ final class NodePool {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, call.method(), pathPrefix + call.target(), Unpooled.wrappedBuffer(call.body()));
         request.headers()
-                .set(HttpHeaderNames.HOST, url.getRawAuthority())
+                .set(HttpHeaderNames.HOST, url.getPort() < 0 ? url.getHost() : url.getHost() + ":" + url.getPort())
                 .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + options.apiKey())
-                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, call.body().length);
+                .set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY);
+        if (call.body().length > 0 || !call.method().equals(HttpMethod.GET)) {
+            request.headers()
+                    .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                    .setInt(HttpHeaderNames.CONTENT_LENGTH, call.body().length);
+        }
         return connection.sendRequest(
                 request, isPipelined, options.attemptTimeout().toMillis() + call.waitMs());
     }

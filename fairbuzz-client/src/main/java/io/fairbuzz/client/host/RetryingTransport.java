@@ -16,7 +16,9 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -123,7 +125,7 @@ final class RetryingTransport implements AutoCloseable {
     }
 
     private static boolean isHttps(URI url) {
-        return url.getScheme().equals("https");
+        return url.getScheme().equalsIgnoreCase("https");
     }
 
     private static SslContext createTlsContext(@Nullable Path trustedCertificatesFile) {
@@ -138,6 +140,12 @@ final class RetryingTransport implements AutoCloseable {
         }
     }
 
+    private record Refusal(HostResponse response, long receivedAtNanos) {
+        boolean permitsRetry() {
+            return Duration.ofNanos(System.nanoTime() - receivedAtNanos).compareTo(response.retryAfter()) >= 0;
+        }
+    }
+
     private final class RetryLoop {
         private final CompletableFuture<HostResponse> result = new CompletableFuture<>();
         private final long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
@@ -148,6 +156,9 @@ final class RetryingTransport implements AutoCloseable {
 
         /** The indexes of the URLs whose certificate this client rejected. */
         private final BitSet untrustedIndexes = new BitSet();
+
+        /** The latest retryable response, by the index of its URL. */
+        private final Map<Integer, Refusal> refusals = new HashMap<>();
 
         private int attemptCount;
 
@@ -181,6 +192,9 @@ final class RetryingTransport implements AutoCloseable {
                 } else if (failure != null && isExpired()) {
                     result.completeExceptionally(failure);
                 } else {
+                    if (failure == null) {
+                        refusals.put(nodeIndex, new Refusal(response, System.nanoTime()));
+                    }
                     long maxDelayMs = Math.min(MAX_BACKOFF_MS, BACKOFF_STEP_MS * (attempt - 1));
                     scheduleSuccessor(
                             attempt, nodeIndex, ThreadLocalRandom.current().nextLong(maxDelayMs + 1));
@@ -214,8 +228,23 @@ final class RetryingTransport implements AutoCloseable {
         private void scheduleSuccessor(int attempt, int nodeIndex, long delayMs) {
             if (!result.isDone()) {
                 Future<?> timer = eventLoop.schedule(
-                        () -> startAttempt(attempt + 1, selectNodeAfter(nodeIndex)), delayMs, TimeUnit.MILLISECONDS);
+                        () -> startSuccessor(attempt, selectNodeAfter(nodeIndex)), delayMs, TimeUnit.MILLISECONDS);
                 result.whenComplete((response, failure) -> timer.cancel(false));
+            }
+        }
+
+        /** Skips a URL until its {@code Retry-After} has passed. */
+        private void startSuccessor(int attempt, int nodeIndex) {
+            if (attempt < attemptCount) {
+                return;
+            }
+            Refusal refusal = refusals.get(nodeIndex);
+            if (refusal == null || refusal.permitsRetry()) {
+                startAttempt(attempt + 1, nodeIndex);
+            } else if (isExpired()) {
+                result.complete(refusal.response());
+            } else {
+                scheduleSuccessor(attempt, nodeIndex, BACKOFF_STEP_MS);
             }
         }
 

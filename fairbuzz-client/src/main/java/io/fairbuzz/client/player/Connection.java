@@ -8,6 +8,9 @@ public interface Connection {
     /** The close code of a connection that failed to open, or that ended without a close frame. */
     int ABNORMAL_CLOSURE = 1006;
 
+    /** The close code of a close frame that states none. */
+    int NO_STATUS_RECEIVED = 1005;
+
     /** Sends {@code message}, or discards it if the connection is not open. */
     void sendMessage(ClientMessage message);
 

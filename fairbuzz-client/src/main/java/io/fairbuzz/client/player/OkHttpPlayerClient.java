@@ -36,7 +36,12 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
         // A WebSocket counts as a running call until it closes, and a default dispatcher runs 64 calls.
         Dispatcher dispatcher = new Dispatcher();
         dispatcher.setMaxRequests(Integer.MAX_VALUE);
-        this.httpClient = httpClient.newBuilder().dispatcher(dispatcher).build();
+        // A redirect would send the token to another host, or without TLS. Browsers follow none either.
+        this.httpClient = httpClient
+                .newBuilder()
+                .dispatcher(dispatcher)
+                .followRedirects(false)
+                .build();
     }
 
     @Override
@@ -150,7 +155,7 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
         }
 
         private void reportClose(int closeCode, String reason) {
-            close(ABNORMAL_CLOSURE);
+            close(CloseReplies.selectCode(closeCode));
             listener.onClose(closeCode, reason);
         }
     }

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
@@ -16,16 +17,19 @@ import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket. Use it only on the event loop of its {@link WebSocketConnector}. */
 public final class WebSocketConnection extends ChannelInboundHandlerAdapter implements Connection {
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
     private static final long MAX_KERNEL_TICK_MILLIS = 10;
+    private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
     private final WebSocketConnector connector;
     private final Listener listener;
@@ -89,9 +93,10 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
         closed = true;
         if (context != null) {
             if (sendsCloseFrame) {
-                context.writeAndFlush(new CloseWebSocketFrame(closeCode, ""));
+                sendCloseFrame(context, closeCode);
+            } else {
+                context.close();
             }
-            context.close();
         } else if (dial != null) {
             dial.cancel(false);
         }
@@ -121,11 +126,15 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
             if (message instanceof TextWebSocketFrame frame) {
                 listener.onMessage(connector.decodeMessage(frame.content()));
             } else if (message instanceof CloseWebSocketFrame frame) {
-                reportClose(frame.statusCode() < 0 ? ABNORMAL_CLOSURE : frame.statusCode(), frame.reasonText());
+                reportClose(frame.statusCode() < 0 ? NO_STATUS_RECEIVED : frame.statusCode(), frame.reasonText());
             } else if (message instanceof PingWebSocketFrame frame) {
                 byte[] payload = ByteBufUtil.getBytes(frame.content());
                 listener.onControlPing(() -> sendPong(payload));
             } else if (message instanceof FullHttpResponse response && handshaker != null) {
+                if (response.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_EXTENSIONS)) {
+                    throw new WebSocketHandshakeException(
+                            "the server selected an extension that the client did not offer");
+                }
                 handshaker.finishHandshake(context.channel(), response);
                 context.pipeline().addBefore(context.name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
                 connector.customizePipeline(handshaker.uri(), context.pipeline());
@@ -155,6 +164,13 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
         reportClose(ABNORMAL_CLOSURE, "");
     }
 
+    /** The server closes the socket (RFC 6455, section 7.1.1). Input for a closed one causes a reset, which can discard the frame. */
+    private static void sendCloseFrame(ChannelHandlerContext context, int closeCode) {
+        context.writeAndFlush(new CloseWebSocketFrame(closeCode, ""));
+        Future<?> timer = context.executor().schedule(() -> context.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        context.channel().closeFuture().addListener(unused -> timer.cancel(false));
+    }
+
     private void sendPong(byte[] payload) {
         if (context != null && isOpen()) {
             context.writeAndFlush(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload)), context.voidPromise());
@@ -163,7 +179,7 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
 
     private void reportClose(int closeCode, String reason) {
         if (!closed) {
-            close(ABNORMAL_CLOSURE);
+            close(CloseReplies.selectCode(closeCode));
             listener.onClose(closeCode, reason);
         }
     }
