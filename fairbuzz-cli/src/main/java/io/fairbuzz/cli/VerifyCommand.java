@@ -37,7 +37,7 @@ final class VerifyCommand implements Callable<Integer> {
             arity = "1..*",
             paramLabel = "FILE",
             description =
-                    "Responses of GET .../ruling and GET .../certificate, one or more in each file, with a ruling's pages in order; - reads standard input.")
+                    "Responses of GET .../ruling and GET .../certificate, or bare JWSs, one or more in each file, with a ruling's pages in order; - reads standard input.")
     private List<String> files;
 
     @Option(
@@ -102,7 +102,9 @@ final class VerifyCommand implements Callable<Integer> {
         String message = "--keys=" + file + " is not a response of GET " + SigningKeySet.PATH;
         try {
             return Optional.ofNullable(HostJson.MAPPER.readValue(file, SigningKeySet.class))
-                    .orElseThrow(() -> new IllegalArgumentException(message));
+                    .filter(keySet -> !keySet.keys().isEmpty())
+                    .orElseThrow(
+                            () -> new IllegalArgumentException(message + ": it holds no Ed25519 key for signatures"));
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException(message, e);
         }

@@ -9,14 +9,21 @@ import io.fairbuzz.protocol.host.QuestionBody;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.host.RulingDigest;
 import io.fairbuzz.protocol.signing.Certificate;
+import io.fairbuzz.protocol.signing.PublicSigningKey;
 import io.fairbuzz.protocol.signing.SignedCertificate;
+import io.fairbuzz.protocol.signing.SigningKeySet;
 import io.fairbuzz.server.auth.CertificateSigner;
 import io.fairbuzz.server.auth.KeyFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.Signature;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyCommandTest {
     /** Computed outside Java from the definition in docs/protocol.md. */
@@ -69,6 +77,80 @@ class VerifyCommandTest {
         }
         assertThat(output.toString())
                 .contains("judgement_count=1 voided=false current_winner=null", "winner=c signature=valid", "Capital?");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"JWS", " JWS\r\nJWS\n", "\"JWS\"\n", "\uFEFFJWS", "JWS<page>", "<page>JWS", "<page>\nJWS\n"})
+    void acceptsABareJws(String template) throws IOException {
+        String content = template.replace("<page>", createPage(0, 3))
+                .replace("JWS", signer.signCertificate(CERTIFICATE).certificate());
+        assertThat(runVerify(content, "--keys", writeKeys())).isZero();
+        assertThat(output.toString().lines())
+                .hasSize(template.split("JWS|<page>", -1).length - 1)
+                .allMatch(line -> line.startsWith("OK "));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void readsEveryDocumentOfALongFile(String charsetName) throws IOException {
+        SignedCertificate signed = signer.signCertificate(CERTIFICATE);
+        String content =
+                "\uFEFF" + (encodeJson(signed) + signed.certificate() + " ".repeat(2000)).repeat(5) + createPage(0, 3);
+        assertThat(runVerify(content.getBytes(Charset.forName(charsetName)), "--keys", writeKeys()))
+                .isZero();
+        assertThat(output.toString().lines()).hasSize(11);
+    }
+
+    @Test
+    void rejectsAnotherEncodingOfAValidSignature() throws IOException {
+        String jws = signer.signCertificate(CERTIFICATE).certificate();
+        int lastIndex = jws.length() - 1;
+        for (String content : List.of(jws + "==", jws.substring(0, lastIndex) + (char) (jws.charAt(lastIndex) + 1))) {
+            assertThat(runVerify(content, "--keys", writeKeys())).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "typ":"application/Fairbuzz-Certificate"          | 0
+            "typ":"fairbuzz-certificate","b":1                | 0
+            "typ":"fairbuzz-certificate","b":1,"crit":["b"]   | 1
+            "typ":"JWT"                                       | 1
+            """)
+    void checksTheHeaderOfAValidSignature(String headerFields, int expectedExitCode) throws Exception {
+        Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
+        KeyPair keyPair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+        byte[] keyInfo = keyPair.getPublic().getEncoded();
+        String x = base64.encodeToString(Arrays.copyOfRange(keyInfo, keyInfo.length - 32, keyInfo.length));
+        String header = "{\"alg\":\"EdDSA\",\"kid\":\"k\"," + headerFields + "}";
+        String input = base64.encodeToString(header.getBytes(UTF_8)) + "."
+                + base64.encodeToString(HostJson.encode(CERTIFICATE));
+        Signature signature = Signature.getInstance("Ed25519");
+        signature.initSign(keyPair.getPrivate());
+        signature.update(input.getBytes(UTF_8));
+        String keysFile = writeKeys(encodeJson(new SigningKeySet(List.of(PublicSigningKey.of(x, "k")))));
+        assertThat(runVerify(input + "." + base64.encodeToString(signature.sign()), "--keys", keysFile))
+                .isEqualTo(expectedExitCode);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "kty":"OKP","crv":"Ed25519"                        | 0
+            "kty":"OKP","crv":"Ed25519","key_ops":["verify"]   | 0
+            "kty":"OKP","crv":"Ed25519","key_ops":["encrypt"]  | 2
+            "kty":"OKP","crv":"Ed25519","use":"enc"            | 2
+            "kty":"OKP","crv":"Ed25519","alg":"ES256"          | 2
+            "kty":"OKP","crv":"X25519"                         | 2
+            "kty":"EC","crv":"Ed25519"                         | 2
+            """)
+    void ignoresKeysThatCannotVerifyACertificate(String keyFields, int expectedExitCode) throws IOException {
+        PublicSigningKey key = signer.getPublicKeys().keys().getFirst();
+        String keysFile = writeKeys("""
+                {"keys":[null,{},{"kty":"RSA","kid":"%1$s","n":"AQAB","e":"AQAB"},{"kid":"%1$s","x":"%2$s",%3$s}]}
+                """.formatted(key.kid(), key.x(), keyFields));
+        assertThat(runVerify(signer.signCertificate(CERTIFICATE).certificate(), "--keys", keysFile))
+                .isEqualTo(expectedExitCode);
     }
 
     @Test
@@ -164,8 +246,11 @@ class VerifyCommandTest {
     }
 
     private String writeKeys() throws IOException {
-        return Files.writeString(directory.resolve("jwks.json"), encodeJson(signer.getPublicKeys()))
-                .toString();
+        return writeKeys(encodeJson(signer.getPublicKeys()));
+    }
+
+    private String writeKeys(String json) throws IOException {
+        return Files.writeString(directory.resolve("jwks.json"), json).toString();
     }
 
     private static String encodeJson(Object value) {
@@ -179,7 +264,11 @@ class VerifyCommandTest {
     }
 
     private int runVerify(String content, String... options) throws IOException {
-        Path file = Files.writeString(directory.resolve("ruling.json"), content);
+        return runVerify(content.getBytes(UTF_8), options);
+    }
+
+    private int runVerify(byte[] content, String... options) throws IOException {
+        Path file = Files.write(directory.resolve("ruling.json"), content);
         return Main.createCommandLine()
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(output))

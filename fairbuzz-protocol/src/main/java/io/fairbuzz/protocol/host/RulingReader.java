@@ -3,7 +3,6 @@ package io.fairbuzz.protocol.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParseException;
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fairbuzz.protocol.signing.SignedCertificate;
 import java.io.IOException;
@@ -19,37 +18,35 @@ import org.jspecify.annotations.Nullable;
  * differently from another could pass verification and still show another winner.
  */
 public final class RulingReader {
-    private final JsonParser parser;
+    private RulingReader() {}
 
-    private RulingReader(JsonParser parser) {
-        this.parser = parser;
-    }
-
-    /** Passes on each of one or more concatenated pages and certificates. Throws {@link JsonProcessingException} for other content. */
+    /**
+     * Passes on each of one or more concatenated pages and certificates. A certificate is a response, or its JWS with or
+     * without quotes. Throws {@link JsonProcessingException} for other content.
+     */
     public static void readDocuments(
             InputStream input, Consumer<Ruling> pageConsumer, Consumer<SignedCertificate> certificateConsumer)
             throws IOException {
-        try (JsonParser parser =
-                HostJson.MAPPER.createParser(input).enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)) {
-            if (parser.nextToken() == null) {
-                throw new JsonParseException(parser, "the input is empty");
-            }
-            RulingReader reader = new RulingReader(parser);
-            do {
-                JsonNode document = parser.readValueAsTree();
+        DocumentScanner scanner = new DocumentScanner(input);
+        JsonNode document = scanner.readDocument();
+        if (document == null) {
+            throw new JsonParseException("the input is empty");
+        }
+        for (; document != null; document = scanner.readDocument()) {
+            if (document.isTextual()) {
+                certificateConsumer.accept(new SignedCertificate(document.textValue()));
+            } else if (document.has("certificate") && document.size() == 1) {
                 // Any other field beside a certificate would appear to be signed.
-                if (document.has("certificate") && document.size() == 1) {
-                    certificateConsumer.accept(
-                            new SignedCertificate(reader.requireField(document, "certificate", JsonNode::isTextual)
-                                    .textValue()));
-                } else {
-                    pageConsumer.accept(reader.readPage(document));
-                }
-            } while (parser.nextToken() != null);
+                certificateConsumer.accept(
+                        new SignedCertificate(requireField(document, "certificate", JsonNode::isTextual)
+                                .textValue()));
+            } else {
+                pageConsumer.accept(readPage(document));
+            }
         }
     }
 
-    private Ruling readPage(JsonNode page) throws IOException {
+    private static Ruling readPage(JsonNode page) throws IOException {
         List<RankingEntry> entries = new ArrayList<>();
         for (JsonNode entry : requireField(page, "ranking", JsonNode::isArray)) {
             entries.add(readEntry(entry));
@@ -74,7 +71,7 @@ public final class RulingReader {
                 entries);
     }
 
-    private RankingEntry readEntry(JsonNode entry) throws IOException {
+    private static RankingEntry readEntry(JsonNode entry) throws IOException {
         JsonNode correct = requireField(entry, "correct", value -> value.isBoolean() || value.isNull());
         JsonNode flags = requireField(
                 entry, "flags", value -> value.isArray() && value.valueStream().allMatch(JsonNode::isTextual));
@@ -87,26 +84,26 @@ public final class RulingReader {
                 flags.valueStream().map(JsonNode::textValue).toList());
     }
 
-    private long requireLong(JsonNode object, String name) throws IOException {
+    private static long requireLong(JsonNode object, String name) throws IOException {
         return requireField(object, name, value -> value.isInt() || value.isLong())
                 .longValue();
     }
 
-    private @Nullable String requireNullableText(JsonNode object, String name) throws IOException {
+    private static @Nullable String requireNullableText(JsonNode object, String name) throws IOException {
         return requireField(object, name, value -> value.isTextual() || value.isNull())
                 .textValue();
     }
 
-    private JsonNode requireField(JsonNode object, String name, Predicate<JsonNode> hasExpectedType)
+    private static JsonNode requireField(JsonNode object, String name, Predicate<JsonNode> hasExpectedType)
             throws IOException {
         JsonNode value = object.path(name);
         if (!hasExpectedType.test(value)) {
             throw new JsonParseException(
-                    parser, "field " + name + (value.isMissingNode() ? " is missing" : " has the wrong type"));
+                    "field " + name + (value.isMissingNode() ? " is missing" : " has the wrong type"));
         }
         // An unpaired surrogate would be hashed as "?".
         if (value.isTextual() && !UTF_8.newEncoder().canEncode(value.textValue())) {
-            throw new JsonParseException(parser, "field " + name + " is not valid Unicode");
+            throw new JsonParseException("field " + name + " is not valid Unicode");
         }
         return value;
     }

@@ -9,18 +9,26 @@ import java.security.GeneralSecurityException;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.util.Base64;
+import java.util.regex.Pattern;
 
 /** The response of {@code GET .../certificate}: a {@link Certificate} as a compact JWS (RFC 7515). */
 public record SignedCertificate(String certificate) {
     public static final String ALGORITHM = "EdDSA";
     public static final String TYPE = "fairbuzz-certificate";
 
+    /** Base64url without padding. The last character of a 64-byte signature has four unused bits, which must be zero. */
+    private static final Pattern COMPACT_JWS = Pattern.compile("[\\w-]++\\.[\\w-]++\\.[\\w-]{85}[AQgw]");
+
+    /** {@code typ} is a media type (RFC 7515, section 4.1.9). */
+    private static final Pattern MEDIA_TYPE = Pattern.compile("(application/)?" + TYPE, Pattern.CASE_INSENSITIVE);
+
     /** Returns the content if a key of {@code trustedKeys} has signed it. Uses no network. */
     public Certificate verify(SigningKeySet trustedKeys) throws SignatureException {
-        String[] parts = certificate.split("\\.", 4);
-        if (parts.length != 3) {
-            throw new SignatureException("the certificate is not a compact JWS");
+        String jws = certificate.strip();
+        if (!COMPACT_JWS.matcher(jws).matches()) {
+            throw new SignatureException("the certificate is not a compact JWS with an Ed25519 signature");
         }
+        String[] parts = jws.split("\\.", 3);
         Base64.Decoder base64 = Base64.getUrlDecoder();
         try {
             PublicSigningKey key = selectKey(HostJson.MAPPER.readTree(base64.decode(parts[0])), trustedKeys);
@@ -40,8 +48,11 @@ public record SignedCertificate(String certificate) {
 
     private static PublicSigningKey selectKey(JsonNode header, SigningKeySet trustedKeys) throws SignatureException {
         if (!header.path("alg").asText().equals(ALGORITHM)
-                || !header.path("typ").asText().equals(TYPE)) {
+                || !MEDIA_TYPE.matcher(header.path("typ").asText()).matches()) {
             throw new SignatureException("the header must have alg=" + ALGORITHM + " and typ=" + TYPE);
+        }
+        if (header.has("crit")) {
+            throw new SignatureException("the header requires unsupported extensions: crit=" + header.get("crit"));
         }
         String keyId = header.path("kid").asText();
         return trustedKeys.keys().stream()
