@@ -100,6 +100,7 @@ public final class Node implements AutoCloseable {
      */
     public static Node start(Settings settings, Map<String, HostPort> peerRoutes) throws IOException {
         Node node = new Node(settings);
+        TemporaryDirectory.requireExecutableFiles();
         Thread.ofPlatform().name("store-library-loader").daemon().start(RocksStore::loadLibrary);
         try {
             node.startComponents(peerRoutes);
@@ -138,8 +139,10 @@ public final class Node implements AutoCloseable {
 
         MapCache cluster = new MapCache(clusterConfig.firstShardId(), clusterConfig.fallbackUrls());
         PeerAddresses addresses = new PeerAddresses(cluster, clusterConfig.seeds(), peerRoutes);
+        NodeCredentials credentials = loadCredentials();
+        LOGGER.info("{}", credentials.describeTrust());
         NettyNodeTransport transport =
-                addComponent(new NettyNodeTransport(loadCredentials(), addresses, config.peerSourceAddress(), meters));
+                addComponent(new NettyNodeTransport(credentials, addresses, config.peerSourceAddress(), meters));
         ClusterIdentity identity =
                 new ClusterIdentity(config.dataDirectory(), config.nodeId(), transport::setClusterId);
         if (directoryLock.getFormat() < 2) {

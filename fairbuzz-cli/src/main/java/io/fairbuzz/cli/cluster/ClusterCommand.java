@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             ClusterStartCommand.class,
             ClusterInitCommand.class,
             ClusterCertificateCommand.class,
+            ClusterAuthorityCommand.class,
             ClusterManifestCommand.class
         })
 public final class ClusterCommand {}

@@ -12,6 +12,7 @@ import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.openssl.PEMKeyPair;
@@ -24,9 +25,18 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 public final class PemFiles {
     private PemFiles() {}
 
-    static X509Certificate readCertificate(Path file) throws IOException {
+    /** Returns at least one certificate. */
+    static List<X509Certificate> readCertificates(Path file) throws IOException {
         try (InputStream input = Files.newInputStream(file)) {
-            return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+            List<X509Certificate> certificates =
+                    CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+                            .map(X509Certificate.class::cast)
+                            .distinct()
+                            .toList();
+            if (certificates.isEmpty()) {
+                throw new CertificateException("the file is empty");
+            }
+            return certificates;
         } catch (CertificateException e) {
             throw new IOException(file + " is not a PEM certificate: " + e.getMessage(), e);
         }
@@ -49,18 +59,20 @@ public final class PemFiles {
         throw new IOException(file + " is not an unencrypted PEM private key");
     }
 
-    static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
-        writeObject(file, certificate);
+    static void writeCertificates(Path file, List<X509Certificate> certificates) throws IOException {
+        writeObjects(file, certificates);
     }
 
     static void writePrivateKey(Path file, PrivateKey key) throws IOException {
-        writeObject(file, new JcaPKCS8Generator(key, null));
+        writeObjects(file, List.of(new JcaPKCS8Generator(key, null)));
     }
 
-    private static void writeObject(Path file, Object object) throws IOException {
+    private static void writeObjects(Path file, List<?> objects) throws IOException {
         StringWriter text = new StringWriter();
         try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
-            writer.writeObject(object);
+            for (Object object : objects) {
+                writer.writeObject(object);
+            }
         }
         Files.createDirectories(file.toAbsolutePath().getParent());
         DurableFiles.replaceFile(file, text.toString().getBytes(US_ASCII));
