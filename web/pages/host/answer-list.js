@@ -49,7 +49,7 @@ export class AnswerList {
     }
     this.#selection = state && { state, isFinal: room.closed };
     if (!state?.outcome) return;
-    const cacheKey = `${state.outcome.judgements.length}:${this.#maxAnswerCount}`;
+    const cacheKey = `${state.outcome.judgements.length}:${this.#maxAnswerCount}:${room.closed}`;
     if (cacheKey === this.#displayed.cacheKey && performance.now() - this.#displayed.atMs < MAX_CACHE_AGE_MS) return;
 
     const { client, roomId } = this.#context;

@@ -154,6 +154,7 @@ function describeObservedAnswer(answer, correctChoices) {
       `The server had the answer at most ${formatDuration(roundTripUs)} after it sent the question, which ${remainder}.`,
     );
   }
+  if (answer.erased) sentences.push('The server’s measurements were erased with this player’s data.');
   if (usualUs) sentences.push(`The server counted ${formatDuration(usualUs)} as this connection’s usual delay.`);
   if (answer.reconnected) sentences.push('The device reconnected or reloaded during the question.');
   if (answer.pause_ms) {

@@ -142,7 +142,7 @@ function createVerdict(state, outcome) {
     createElement(
       'p',
       { 'data-severity': 'warning' },
-      createUserText(player_id),
+      player_id === '' ? 'An erased player' : createUserText(player_id),
       ` reported ${formatDuration(reaction_us)} after the question had closed, which would have won.`,
     ),
   );

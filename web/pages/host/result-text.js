@@ -66,5 +66,5 @@ export function describeMissingWinner({ body, outcome }) {
   if (outcome?.voided) return 'Voided: nobody wins';
   if (!outcome?.ranked_count) return 'No winner: no answer was accepted';
   if (outcome.judgements.length === 0) return 'No winner: no correct answer';
-  return `No winner: no ${body?.correct_choices?.length ? 'correct ' : ''}answer remains in the ranking`;
+  return `No winner: no ${body?.correct_choices?.length ? 'correct ' : ''}answer remains`;
 }

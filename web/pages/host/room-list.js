@@ -106,8 +106,8 @@ function createRoomItem({ room_id, name, created_at, closed, player_count, last_
       'small',
       { class: 'trailing' },
       `${formatCount(player_count, 'player')} · ${formatCount(last_question, 'question')}`,
-      created_at ? ` · ${DATE_FORMAT.format(new Date(created_at))}` : '',
     ),
+    created_at ? createElement('small', { class: 'date' }, `Created ${DATE_FORMAT.format(new Date(created_at))}`) : '',
   );
   return createElement('li', {}, link);
 }

@@ -92,9 +92,9 @@ test('the evidence of a buzzer question stays true while its winners are disqual
     (await cluster.callApi('POST', 'rooms', { min_allowance_ms: 5000, max_link_delay_ms: 5000 })).room_id,
   );
   await joinScriptedPlayers(context, room, [
-    { playerId: 'Ada', reactionMs: 100, delayMs: 600 },
+    { playerId: 'Ada', reactionMs: 100, waitsForCutoff: true },
     { playerId: 'Bo', reactionMs: 400 },
-    { playerId: 'Cut off', passesAtCutoff: true },
+    { playerId: 'Cut off', waitsForCutoff: true },
     { playerId: 'Silent' },
   ]);
   await host.openRoom(room.getHostUrl());

@@ -38,6 +38,7 @@ test('the standings follow rulings and judgements, and name the winner of the qu
   await room.callApi('PUT', 'questions/1/void', { reason: 'test' });
   await room.callApi('POST', 'close');
   await expect(page.locator('#lead')).toHaveText('Ada won the quiz with 1 win.');
+  await expect(host.panel).not.toContainText('or to disqualify');
   await page.setViewportSize(PHONE_VIEWPORT);
   await expect(page.locator('#lead')).toBeInViewport();
   await checkLayout(page, 'host-standings-phone');

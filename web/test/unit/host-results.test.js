@@ -92,6 +92,18 @@ test('the evidence of a successor has the flags of the outcome', () => {
   assert.match(describeEvidence(answer, state).join(), /understates its time/);
 });
 
+test('the evidence of an erased player says so, and states no measurement', () => {
+  const answer = {
+    player_id: 'ada',
+    ...PLAYERS.ranked,
+    evidence: { reaction_us: 300_000, choice: null, erased: true },
+  };
+  assert.deepEqual(describeEvidence(answer, createState()).slice(1), [
+    'The device reported a press 300.0 ms after it showed the question.',
+    'The server’s measurements were erased with this player’s data.',
+  ]);
+});
+
 test('a verdict names every doubt, and calls no doubtful win verified', () => {
   const doubts = {
     restored: { judgements_may_be_missing: true },
@@ -120,8 +132,8 @@ test('a verdict without a winner gives the cause', () => {
       'Voided: nobody wins',
       'No winner: no answer was accepted',
       'No winner: no correct answer',
-      'No winner: no correct answer remains in the ranking',
-      'No winner: no answer remains in the ranking',
+      'No winner: no correct answer remains',
+      'No winner: no answer remains',
     ],
   );
 });

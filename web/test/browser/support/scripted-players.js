@@ -2,9 +2,9 @@
 /** @import { Room } from './room.js' */
 
 /**
- * `delayMs`, from the prompt to the sending, defaults to `reactionMs`. Without `reactionMs`, the player is silent, or
- * with `passesAtCutoff` passes on a `cutoff` frame.
- * @typedef {{playerId: string, reactionMs?: number, delayMs?: number, choice?: string, passesAtCutoff?: boolean}} PlayerScript
+ * `delayMs`, from the prompt to the sending, defaults to `reactionMs`. Without `reactionMs`, the player is silent.
+ * With `waitsForCutoff`, the player answers, or else passes, on a `cutoff` frame.
+ * @typedef {{playerId: string, reactionMs?: number, delayMs?: number, choice?: string, waitsForCutoff?: boolean}} PlayerScript
  */
 
 /**
@@ -28,9 +28,10 @@ export async function joinScriptedPlayers(context, room, scripts) {
 
 /** @param {(PlayerScript & {token: string, endpoints: string[]})[]} players */
 async function runPlayers(players) {
-  for (const { token, endpoints, reactionMs, delayMs = reactionMs, choice, passesAtCutoff } of players) {
+  for (const { token, endpoints, reactionMs, delayMs = reactionMs, choice, waitsForCutoff } of players) {
     const socket = new WebSocket(endpoints[0]);
     const sendMessage = (/** @type {object} */ message) => socket.send(JSON.stringify(message));
+    let response = {};
     socket.onopen = () => sendMessage({ type: 'join', token, session_id: 'scripted' });
     await new Promise((resolve, reject) => {
       socket.onclose = ({ code }) => reject(new Error(`the join ended with close code ${code}`));
@@ -38,12 +39,13 @@ async function runPlayers(players) {
         const { type, id, question, stamp } = JSON.parse(data);
         if (type === 'welcome') resolve(undefined);
         if (type === 'ping') sendMessage({ type: 'pong', id });
-        if (type === 'cutoff' && passesAtCutoff) sendMessage({ type: 'pass', question });
-        if (type !== 'prompt' || reactionMs === undefined) return;
-        setTimeout(
-          () => sendMessage({ type: 'answer', question, stamp, reaction_us: reactionMs * 1000, choice }),
-          delayMs,
-        );
+        if (type === 'cutoff' && waitsForCutoff) sendMessage(response);
+        if (type !== 'prompt') return;
+        response =
+          reactionMs === undefined
+            ? { type: 'pass', question }
+            : { type: 'answer', question, stamp, reaction_us: reactionMs * 1000, choice };
+        if (reactionMs !== undefined && !waitsForCutoff) setTimeout(sendMessage, delayMs, response);
       };
     });
   }
