@@ -542,7 +542,7 @@ components:
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     PlayerId:
-      description: 1 to 64 bytes of UTF-8 without control characters, compared exactly. Not "." or "..".
+      description: 1 to 64 bytes of UTF-8 without control characters, compared exactly. Neither the ID nor any part of it between slashes may be "." or "..".
       type: string
       minLength: 1
       maxLength: 64

@@ -8,14 +8,26 @@
     <fileSet>
       <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
+      <!-- With every file that the manual links to, which tools/check-release verifies. -->
       <includes>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>bench/README.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
+        <include>scenarios/**</include>
+        <include>web/host-client/*</include>
+        <include>web/sdk/*</include>
         <include>workloads/**</include>
       </includes>
+      <excludes>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>examples/*/package-lock.json</exclude>
+        <exclude>examples/*/state/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <files>
