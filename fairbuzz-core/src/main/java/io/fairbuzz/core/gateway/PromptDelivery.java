@@ -139,8 +139,9 @@ final class PromptDelivery {
         boolean sole = kind == Kind.SOLE && question.prompt.stamp().equals(submission.stamp);
         long provedUntil = prober.controlPings.getAnsweredPingSentAt();
         PathClock clock = prober.clock.selectClock(sentEarliest);
-        // A stall can end before a ping is overdue, and so before any comparison with other connections.
-        boolean pathUnproved = !prober.isAnswered(prober.getLastPingId()) && !prober.clock.wasSilentSince(sentEarliest);
+        // A stall can end before a ping is overdue or just after, and so before any comparison with other connections.
+        boolean pathUnproved =
+                prober.clock.wasPathUnproved(submission.arrivedEarliest, !prober.isAnswered(prober.getLastPingId()));
         return new AnswerTiming(
                 sole ? Math.max(0, submission.arrivedLatest - sentEarliest) : Durations.UNKNOWN,
                 Math.max(0, submission.arrivedEarliest - sentLatest),

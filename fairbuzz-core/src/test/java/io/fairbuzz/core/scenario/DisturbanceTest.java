@@ -111,6 +111,28 @@ class DisturbanceTest {
         assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));
     }
 
+    /** One of these stalls ends just after a ping has become overdue. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 1300, 1600})
+    void stallOfANodeRefusesNoAnswerWheneverItEnds(int stallMillis) {
+        fastest.pongDelayMillis = 900;
+        shard.advanceMillis(10_000);
+        shard.openQuestion(1, 10_000);
+        long openedAt = shard.now;
+        shard.advanceMillis(3000);
+        fastest.silent = true;
+        for (int pingCount = fastest.pingCount; fastest.pingCount == pingCount; ) {
+            shard.advanceMillis(5);
+        }
+        long reactionMillis = (shard.now - openedAt) / 1000 - 2200;
+        shard.advanceMillis(stallMillis);
+
+        fastest.sendAnswer(reactionMillis);
+        shard.advanceMillis(200);
+
+        assertThat(fastest.frames).endsWith("receipt " + reactionMillis);
+    }
+
     @Test
     void loneSilentPlayerGetsOneReconnectAllowance() {
         shard.advanceMillis(5000);
