@@ -43,6 +43,8 @@ So the last answers of a lone room are read at once. Its p50 service lag in ms, 
 
 ## Kernel timestamps
 
-A timestamp lowers only the upper bound of an arrival, and is discarded around a step of the wall clock. Merged frames get the later time.
+A timestamp lowers only the upper bound of an arrival. Merged frames get the later time. The first version
+discarded timestamps around a step of the wall clock. One VM corrects its clock with a step of 0.5 ms every 100 ms, so every
+pause lost its timestamps there. The conversion now uses the lowest offset of the arrival interval, which remains an upper bound.
 A client that sends its segments out of order could obtain an earlier one, but none before the previous poll; we did not test that.
 A control ping's sample now uses its upper bound, because the minimum of lower bounds selected the sample with the longest lag of the loop.

@@ -19,6 +19,9 @@ final class WallClockConverter {
     /** Wall time less monotonic time. Slewing changes both clocks alike, so only a step changes it. */
     private long offsetMicros;
 
+    /** The lowest offset that the current arrival interval may have had, which gives the latest arrival. */
+    private long minOffsetMicros = Long.MIN_VALUE / 2;
+
     /** The last step precedes this time. */
     private long lastStepAtMicros;
 
@@ -31,11 +34,14 @@ final class WallClockConverter {
 
     /**
      * Returns a monotonic time by which input with {@code timestampMicros} had arrived. Call after reading the input.
-     * The result is the current time if the timestamp is implausible, or the wall clock may have stepped since the arrival.
+     * A step of the wall clock makes the result later by at most its size. An implausible timestamp gives the current time.
      *
-     * @param earliestMicros the socket was empty at this monotonic time
+     * @param earliestMicros the socket was empty at this monotonic time; it never decreases between calls
      */
     long computeLatestArrival(long timestampMicros, long earliestMicros) {
+        if (earliestMicros > lastStepAtMicros) {
+            minOffsetMicros = offsetMicros;
+        }
         long truncatedWallMicros = wallClock.millis() * 1000;
         long nowMicros = monotonicClock.getAsLong();
         long truncationMicros = nowMicros + offsetMicros - truncatedWallMicros;
@@ -44,13 +50,12 @@ final class WallClockConverter {
             long newOffsetMicros = measureOffset();
             if (Math.abs(newOffsetMicros - offsetMicros) > PRECISION_MICROS) {
                 offsetMicros = newOffsetMicros;
+                minOffsetMicros = Math.min(minOffsetMicros, newOffsetMicros);
                 lastStepAtMicros = monotonicClock.getAsLong();
             }
         }
-        long arrivalMicros = timestampMicros - offsetMicros + MARGIN_MICROS;
-        return earliestMicros <= lastStepAtMicros || arrivalMicros < earliestMicros
-                ? nowMicros
-                : Math.min(arrivalMicros, nowMicros);
+        long arrivalMicros = timestampMicros - minOffsetMicros + MARGIN_MICROS;
+        return arrivalMicros < earliestMicros ? nowMicros : Math.min(arrivalMicros, nowMicros);
     }
 
     /** A pause lowers a reading, and a low offset only makes results later. */

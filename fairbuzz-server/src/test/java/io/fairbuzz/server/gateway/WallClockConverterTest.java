@@ -34,10 +34,24 @@ class WallClockConverterTest {
 
     @ParameterizedTest
     @ValueSource(longs = {-3_600_000_000L, -2_000, 2_000, 3_600_000_000L})
-    void discardsTimestampsAroundAStepAndThenRecovers(long stepMicros) {
-        assertThat(measureError(stepMicros, 0, 100_000)).isEqualTo(100_000);
-        assertThat(measureError(0, stepMicros, 100_000)).isEqualTo(100_000);
+    void assumesTheLaterArrivalAroundAStepAndThenRecovers(long stepMicros) {
+        long maxErrorMicros = Math.min(100_000, MARGIN_MICROS + Math.abs(stepMicros));
+        assertThat(measureError(stepMicros, 0, 100_000)).isEqualTo(stepMicros > 0 ? maxErrorMicros : MARGIN_MICROS);
+        assertThat(measureError(0, stepMicros, 100_000)).isEqualTo(stepMicros < 0 ? maxErrorMicros : MARGIN_MICROS);
         assertThat(measureError(0, 0, 100_000)).isEqualTo(MARGIN_MICROS);
+    }
+
+    @Test
+    void keepsTheLowestOffsetForEveryReadOfAnArrivalInterval() {
+        long earliestMicros = ++nowMicros;
+        long arrivalMicros = earliestMicros + 50_000;
+        long timestampMicros = arrivalMicros + offsetMicros;
+        for (int count = 0; count < 20; count++) {
+            nowMicros += 100_000;
+            offsetMicros += 500;
+            assertThat(converter.computeLatestArrival(timestampMicros, earliestMicros))
+                    .isEqualTo(arrivalMicros + MARGIN_MICROS);
+        }
     }
 
     @Test
