@@ -147,6 +147,42 @@ paths:
       responses:
         "204": {description: The player may join again.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/media:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+    put:
+      operationId: announceMedia
+      summary: Replace the list of sealed files that the room's clients preload
+      description: Returns 503 until every node runs 0.3.0 or later.
+      parameters:
+        - $ref: "#/components/parameters/FencingToken"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MediaRequest"}}}
+      responses:
+        "204": {description: The announcement is durable.}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getMedia
+      summary: Read the announced list
+      responses:
+        "200":
+          description: The list, which is empty at revision 0.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RoomMedia"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/media:
+    post:
+      operationId: announceMediaToRooms
+      summary: Announce one list of sealed files to many rooms
+      description: After 429 or 503, the rooms of the reachable shards may have the list. Repeat the whole request.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkMediaRequest"}}}
+      responses:
+        "200":
+          description: The announcement is durable in every room that failures does not name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkMediaResponse"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/questions:
     post:
       operationId: openQuestions
@@ -766,6 +802,42 @@ components:
       required: [reason]
       properties:
         reason: {type: string, minLength: 1, maxLength: 500}
+    MediaUrls:
+      description: Absolute URLs in ASCII, without user information, in download order. No node fetches them.
+      type: array
+      maxItems: 16
+      items: {type: string, maxLength: 1000, pattern: "^https?://"}
+    MediaRequest:
+      type: object
+      required: [urls]
+      properties:
+        urls: {$ref: "#/components/schemas/MediaUrls"}
+    RoomMedia:
+      type: object
+      required: [revision, urls]
+      properties:
+        revision: {type: integer, description: Counts the changes of urls.}
+        urls: {$ref: "#/components/schemas/MediaUrls"}
+    BulkMediaRequest:
+      type: object
+      required: [room_ids, urls]
+      properties:
+        room_ids: {type: array, maxItems: 1000, items: {type: string}}
+        urls: {$ref: "#/components/schemas/MediaUrls"}
+    BulkMediaResponse:
+      type: object
+      required: [failures]
+      properties:
+        failures: {type: array, items: {$ref: "#/components/schemas/MediaFailure"}}
+    MediaFailure:
+      description: A room that is unknown, closed, deleted or restored, with the fields of its problem document.
+      type: object
+      required: [room_id, status, code, detail]
+      properties:
+        room_id: {type: string}
+        status: {type: integer}
+        code: {type: string}
+        detail: {type: string}
     BulkOpenRequest:
       type: object
       required: [rooms, body]

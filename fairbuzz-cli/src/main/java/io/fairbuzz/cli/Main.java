@@ -43,6 +43,7 @@ public final class Main {
                 new DrainCommand(),
                 new RecoverCommand(),
                 new VerifyCommand(),
+                new SealCommand(),
                 new DemoCommand(),
                 new FairnessCommand(),
                 new BackupCommand(),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fairbuzz.protocol.host.AnswerPage;
 import io.fairbuzz.protocol.host.AnswerReport;
+import io.fairbuzz.protocol.host.BulkMediaResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.BulkOpenRoom;
 import io.fairbuzz.protocol.host.CreatedRoom;
@@ -14,6 +15,7 @@ import io.fairbuzz.protocol.host.FeedPartitions;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.Judgement;
+import io.fairbuzz.protocol.host.MediaRequest;
 import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.PlayerGrant;
@@ -23,6 +25,7 @@ import io.fairbuzz.protocol.host.QuestionPage;
 import io.fairbuzz.protocol.host.QuestionState;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.ReasonRequest;
+import io.fairbuzz.protocol.host.RoomMedia;
 import io.fairbuzz.protocol.host.RoomPage;
 import io.fairbuzz.protocol.host.RoomRequest;
 import io.fairbuzz.protocol.host.RoomSettings;
@@ -140,6 +143,33 @@ public final class HostClient implements AutoCloseable {
 
     public CompletableFuture<Void> unbanPlayer(String roomId, String playerId) {
         return sendCommand(roomId, HttpMethod.DELETE, getBanPath(roomId, playerId), null);
+    }
+
+    /** Replaces the URLs of the {@link io.fairbuzz.protocol.media.SealedMedia} that the room's clients preload, in order. */
+    public CompletableFuture<Void> announceMedia(String roomId, List<String> urls) {
+        return sendCommand(roomId, HttpMethod.PUT, getRoomPath(roomId) + "/media", new MediaRequest(null, urls));
+    }
+
+    /** Like {@link #announceMedia}, for any number of rooms. Returns those that are unknown, closed, deleted or restored. */
+    public CompletableFuture<List<BulkMediaResponse.Failure>> announceMediaToRooms(
+            List<String> roomIds, List<String> urls) {
+        CompletableFuture<List<BulkMediaResponse.Failure>> result =
+                CompletableFuture.completedFuture(new ArrayList<>());
+        for (int start = 0; start < roomIds.size(); start += HostLimits.MAX_BULK_ROOM_COUNT) {
+            List<String> batch =
+                    roomIds.subList(start, Math.min(roomIds.size(), start + HostLimits.MAX_BULK_ROOM_COUNT));
+            result = result.thenCombine(
+                    sendWrite(HttpMethod.POST, "/v1/media", new MediaRequest(batch, urls)), (failures, response) -> {
+                        failures.addAll(
+                                response.decodeBody(BulkMediaResponse.class).failures());
+                        return failures;
+                    });
+        }
+        return result;
+    }
+
+    public CompletableFuture<RoomMedia> getMedia(String roomId) {
+        return readDocument(getRoomPath(roomId) + "/media", RoomMedia.class);
     }
 
     /** Completes once the question is durable: with true for 201, with false if an earlier attempt opened it. */

@@ -30,6 +30,9 @@ public interface PlayerListener {
     /** The prompt and choice of a question that this session has not seen, before its replayed prompt or ruling. */
     default void onRecap(ServerMessage.Recap recap) {}
 
+    /** The sealed files to download now, for {@link io.fairbuzz.protocol.media.SealedMedia#unsealMedia}. Called once for each list. */
+    default void onMedia(ServerMessage.MediaList media) {}
+
     default void onFrameError(ServerMessage.FrameError error) {}
 
     /** The server ended the session with close code 4001 or 4003. It does not reconnect. */

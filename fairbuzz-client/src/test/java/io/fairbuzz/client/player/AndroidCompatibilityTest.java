@@ -3,6 +3,7 @@ package io.fairbuzz.client.player;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.protocol.media.SealedMedia;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,6 +36,11 @@ class AndroidCompatibilityTest {
         assertThat(findUndefinedReferences(OkHttpPlayerClient.class)).isEmpty();
         assertThat(classDirectory.resolve("io.fairbuzz.protocol.player.MessageFields.class"))
                 .exists();
+    }
+
+    @Test
+    void sealedMediaNeedsOnlyApiLevel26() throws IOException {
+        assertThat(findUndefinedReferences(SealedMedia.class)).isEmpty();
     }
 
     @Test

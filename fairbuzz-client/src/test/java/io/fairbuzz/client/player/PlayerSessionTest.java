@@ -63,6 +63,18 @@ class PlayerSessionTest implements PlayerListener {
     }
 
     @Test
+    void reportsOnlyNewerMediaLists() {
+        var current = new ServerMessage.MediaList(2, List.of("b"));
+        List.of(current, current, new ServerMessage.MediaList(1, List.of("a"))).forEach(first.listener::onMessage);
+        assertThat(events).filteredOn(ServerMessage.MediaList.class::isInstance).containsExactly(current);
+    }
+
+    @Override
+    public void onMedia(ServerMessage.MediaList media) {
+        events.add(media);
+    }
+
+    @Test
     void boundsTheCountOfSilentConnections() {
         for (int step = 0; step < 30; step++) {
             environment.advanceMillis(3000);

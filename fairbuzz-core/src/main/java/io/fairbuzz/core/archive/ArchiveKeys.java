@@ -25,6 +25,7 @@ final class ArchiveKeys {
     private static final byte FEED_GAP = 14;
     private static final byte LATE_WINNER = 30;
     private static final byte PLAYER_ERASURE = 31;
+    private static final byte MEDIA = 40;
 
     /** Exported last, so that a backup which lacks part of a room because of its deletion has the tombstone. */
     private static final byte TOMBSTONE = 125;
@@ -37,7 +38,7 @@ final class ArchiveKeys {
 
     /** The prefixes of a room's data. The room ID follows each of them. */
     private static final List<Byte> ROOM_DATA = List.of(
-            ROOM, HEADER, LATE_ANSWER, RESULTS, INDEX, DEPARTURE, QUESTION_BODY, JUDGEMENT, PLAYER, LATE_WINNER);
+            ROOM, HEADER, LATE_ANSWER, RESULTS, INDEX, DEPARTURE, QUESTION_BODY, JUDGEMENT, PLAYER, LATE_WINNER, MEDIA);
 
     static final KeyRange ROOMS = KeyRange.ofPrefix(ROOM);
     static final KeyRange RULING_HEADERS = KeyRange.ofPrefix(HEADER);
@@ -56,6 +57,10 @@ final class ArchiveKeys {
 
     static byte[] createRoomKey(String roomId) {
         return startRoomKey(ROOM, roomId).toByteArray();
+    }
+
+    static byte[] createMediaKey(String roomId) {
+        return startRoomKey(MEDIA, roomId).toByteArray();
     }
 
     static byte[] createDepartureKey(String roomId, String playerId) {

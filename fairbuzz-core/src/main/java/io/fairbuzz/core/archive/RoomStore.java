@@ -2,6 +2,7 @@ package io.fairbuzz.core.archive;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.model.MediaAnnouncement;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,20 @@ public final class RoomStore {
             headers.put(ArchiveKeys.parseRoomId(stored.key()), RoomHeader.read(new BinaryReader(stored.value())));
         }
         return headers;
+    }
+
+    /** Raises the revision, unless {@code urls} equals the stored list. */
+    public void putMedia(String roomId, List<String> urls) {
+        MediaAnnouncement previous = readMedia(roomId);
+        if (!previous.urls().equals(urls)) {
+            store.put(
+                    ArchiveKeys.createMediaKey(roomId), new MediaAnnouncement(previous.revision() + 1, urls).encode());
+        }
+    }
+
+    public MediaAnnouncement readMedia(String roomId) {
+        return Objects.requireNonNullElse(
+                store.findValue(ArchiveKeys.createMediaKey(roomId), MediaAnnouncement::read), MediaAnnouncement.NONE);
     }
 
     public void putClaim(String keyHash, RoomClaim claim) {

@@ -13,6 +13,7 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.RankingEntry;
@@ -291,6 +292,13 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
+    record Media(MediaAnnouncement announcement) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(70).writeValue(announcement);
+        }
+    }
+
     static HostReply read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Created(reader.readBoolean());
@@ -333,6 +341,7 @@ public sealed interface HostReply extends Encodable {
             case 51 -> new RestoreState(RestoreProgress.read(reader), reader.readBoolean());
             case 52 -> new FoundClaim(reader.readOptional(RoomClaim::read));
             case 53 -> new CursorNotInBackup(reader.readLong());
+            case 70 -> new Media(MediaAnnouncement.read(reader));
             default -> throw reader.createTagError(HostReply.class);
         };
     }

@@ -366,6 +366,32 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
+    /** Requires at least one room. Answered with {@link HostReply.Replies}, which has a {@link HostReply.Created} or a failure for each. */
+    record AnnounceMedia(List<String> roomIds, List<String> urls) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_3;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(70).writeStrings(roomIds).writeStrings(urls);
+        }
+    }
+
+    /** Answered with {@link HostReply.Media}. */
+    record GetMedia(String roomId) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_3;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(71).writeString(roomId);
+        }
+    }
+
     static HostRequest read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 2 -> new GetRoom(reader.readString());
@@ -406,6 +432,9 @@ public sealed interface HostRequest extends Encodable {
             case 55 -> new MigrateRoster();
             case 60 -> OpenQuestions.read(reader, true);
             case 61 -> new ErasePlayer(reader.readString(), reader.readString());
+            case 70 ->
+                new AnnounceMedia(reader.readList(BinaryReader::readString), reader.readList(BinaryReader::readString));
+            case 71 -> new GetMedia(reader.readString());
             default -> throw reader.createTagError(HostRequest.class);
         };
     }

@@ -23,6 +23,9 @@ public interface PrimaryControl {
     /** Removes a bounded number of the players and spectators of a closed room, and returns whether any remain. */
     boolean removeSomeMembers(String roomId);
 
+    /** Sends the committed media announcement to the room's connections. */
+    void announceMedia(String roomId);
+
     /** Sends the outcome of a ruled question that has judgements to the room's connections. */
     void announceOutcome(String roomId, int question);
 }

@@ -11,6 +11,7 @@ import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
@@ -97,6 +98,7 @@ public final class RoomCommands {
                         reply,
                         () -> primary.removePlayer(remove.roomId(), remove.playerId(), false));
             case HostRequest.ErasePlayer erase -> playerEraser.submitRequest(erase, reply);
+            case HostRequest.AnnounceMedia media -> announceMedia(media, reply);
             case HostRequest.CloseRoom close -> closeRoom(close.roomId(), false, reply);
             case HostRequest.DeleteRoom delete -> closeRoom(delete.roomId(), true, reply);
             default -> throw new IllegalArgumentException("not a room command: " + request);
@@ -157,6 +159,21 @@ public final class RoomCommands {
                 reply.accept(explainRejection(roomId));
             }
         });
+    }
+
+    private void announceMedia(HostRequest.AnnounceMedia request, Consumer<HostReply> reply) {
+        List<HostReply> replies = new ArrayList<>();
+        for (String roomId : request.roomIds()) {
+            primary.commitRecord(new LogRecord.AnnounceMedia(roomId, request.urls()), effective -> {
+                if (effective) {
+                    primary.announceMedia(roomId);
+                }
+                replies.add(effective ? DONE : explainRejection(roomId));
+                if (replies.size() == request.roomIds().size()) {
+                    reply.accept(new HostReply.Replies(replies));
+                }
+            });
+        }
     }
 
     private HostReply finishJudgement(HostRequest.Judge request, boolean effective) {

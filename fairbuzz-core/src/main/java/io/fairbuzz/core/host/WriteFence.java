@@ -46,6 +46,8 @@ public final class WriteFence {
             case HostRequest.ErasePlayer erase -> admitWrite(token, formatTarget(erase.roomId(), erase.playerId()));
             case HostRequest.CloseRoom close -> admitWrite(token, close.roomId());
             case HostRequest.DeleteRoom delete -> admitWrite(token, delete.roomId());
+            case HostRequest.AnnounceMedia media ->
+                media.roomIds().stream().allMatch(roomId -> admitWrite(token, roomId + "#media"));
             // Invitations are not recorded: a few requests would evict every other target.
             case HostRequest.ReserveTokens reserve ->
                 reserve.invitedPlayerIds().stream()

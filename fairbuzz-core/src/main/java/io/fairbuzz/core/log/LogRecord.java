@@ -323,6 +323,19 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Replaces the room's announced media. Requires a room that is not closed. */
+    record AnnounceMedia(String roomId, List<String> urls) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_3;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(70).writeString(roomId).writeStrings(urls);
+        }
+    }
+
     static LogRecord read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
@@ -359,6 +372,7 @@ public sealed interface LogRecord extends Encodable {
             case 51 -> new MigrateRoster(reader.readList(StoredValue::read));
             case 60 -> new StartPlayerErasure(reader.readString(), reader.readString());
             case 61 -> new ContinuePlayerErasure(reader.readString(), reader.readString());
+            case 70 -> new AnnounceMedia(reader.readString(), reader.readList(BinaryReader::readString));
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

@@ -123,6 +123,7 @@ public final class ShardState {
                 updateRoster(remove.roomId(), roster -> roster.removePlayer(remove.roomId(), remove.playerId()));
             case LogRecord.Judge judge ->
                 updateRoom(judge.roomId(), room -> !room.isClosed() && judgements.addJudgement(room, judge));
+            case LogRecord.AnnounceMedia media -> updateRoom(media.roomId(), room -> announceMedia(room, media.urls()));
             case LogRecord.CloseRoom close ->
                 updateRoom(close.roomId(), room -> lifecycle.closeRoom(room, close.appendsToFeed()));
             case LogRecord.DeleteRoom delete -> deleteRoom(delete);
@@ -229,6 +230,13 @@ public final class ShardState {
             }
             return !room.isClosed();
         });
+    }
+
+    private boolean announceMedia(Room room, List<String> urls) {
+        if (!room.isClosed()) {
+            archive.getRooms().putMedia(room.getId(), urls);
+        }
+        return !room.isClosed();
     }
 
     private boolean deleteRoom(LogRecord.DeleteRoom delete) {

@@ -47,6 +47,11 @@ record RoomControl(RoomTable rooms, CommitPipeline pipeline) implements PrimaryC
         withActiveRoom(roomId, room -> room.announceOutcome(question));
     }
 
+    @Override
+    public void announceMedia(String roomId) {
+        withActiveRoom(roomId, PrimaryRoom::announceMedia);
+    }
+
     private void withActiveRoom(String roomId, Consumer<PrimaryRoom> action) {
         PrimaryRoom room = rooms.findRoom(roomId);
         if (room != null) {

@@ -5,6 +5,7 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.QuestionRecap;
@@ -182,6 +183,15 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
+    /** Follows a log record of protocol version 3, so every gateway reads it. */
+    record Media(MediaAnnouncement announcement, List<Integer> handles) implements PrimaryMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(70).writeValue(announcement).writeNumber(handles.size());
+            handles.forEach(writer::writeNumber);
+        }
+    }
+
     static PrimaryMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Welcome(reader.readInt(), RoomSettings.read(reader));
@@ -202,6 +212,7 @@ public sealed interface PrimaryMessage extends Encodable {
             case 21 -> new Outcome(reader.readInt(), OutcomeNotice.read(reader));
             case 30 -> Prompt.read(reader, true);
             case 31 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong(), reader.readLong());
+            case 70 -> new Media(MediaAnnouncement.read(reader), reader.readList(BinaryReader::readInt));
             default -> throw reader.createTagError(PrimaryMessage.class);
         };
     }

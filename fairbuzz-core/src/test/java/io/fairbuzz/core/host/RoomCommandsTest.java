@@ -263,6 +263,9 @@ class RoomCommandsTest implements PrimaryControl {
     }
 
     @Override
+    public void announceMedia(String roomId) {}
+
+    @Override
     public void announceOutcome(String roomId, int question) {}
 
     /** Player {@code index} reacts in {@code index} ms, with a round trip 200 ms longer. */

@@ -4,6 +4,7 @@ import io.fairbuzz.core.gateway.PlayerConnection;
 import io.fairbuzz.core.gateway.PlayerSession;
 import io.fairbuzz.core.gateway.SharedPrompt;
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
@@ -100,6 +101,11 @@ final class TestConnection implements PlayerConnection {
         this.ruling = ruling;
         frames.add("ruling " + ruling.summary().question() + " winner="
                 + ruling.summary().winner() + " " + outcome.getStatus());
+    }
+
+    @Override
+    public void sendMedia(MediaAnnouncement announcement) {
+        frames.add("media " + announcement.revision() + " " + announcement.urls());
     }
 
     @Override

@@ -2,6 +2,8 @@ package io.fairbuzz.protocol.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.regex.Pattern;
+
 /** Limits and defaults of the host API. Every range is inclusive. */
 public final class HostLimits {
     public static final int MAX_BODY_BYTES = 1 << 20;
@@ -37,6 +39,12 @@ public final class HostLimits {
     /** Limits the room count of a bulk opening times the size of its question body. */
     public static final int MAX_BULK_BYTES = 20 << 20;
 
+    public static final int MAX_MEDIA_URL_COUNT = 16;
+    public static final int MAX_MEDIA_URL_BYTES = 1_000;
+
+    private static final Pattern MEDIA_URL =
+            Pattern.compile("https?://([\\w.-]+|\\[[0-9a-fA-F:.]+])(:[0-9]{1,5})?/[!-~]*");
+
     private HostLimits() {}
 
     /** Returns whether {@code playerId} is 1 to 64 bytes of UTF-8 without control characters. */
@@ -61,6 +69,11 @@ public final class HostLimits {
     /** Returns whether {@code reason} is at most 500 bytes of UTF-8 and not blank. */
     public static boolean isValidReason(String reason) {
         return !reason.trim().isEmpty() && isUtf8Within(reason, MAX_REASON_BYTES);
+    }
+
+    /** Returns whether {@code url} is an absolute HTTP URL of at most 1,000 ASCII characters, without user information. */
+    public static boolean isValidMediaUrl(String url) {
+        return url.length() <= MAX_MEDIA_URL_BYTES && MEDIA_URL.matcher(url).matches();
     }
 
     /** A JSON escape can produce an unpaired surrogate, which has no UTF-8 encoding. */

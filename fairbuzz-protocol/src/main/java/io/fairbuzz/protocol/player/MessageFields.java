@@ -58,7 +58,9 @@ final class MessageFields {
         LATE,
         JUDGEMENT_COUNT,
         VOIDED,
-        DISQUALIFIED;
+        DISQUALIFIED,
+        REVISION,
+        URLS;
 
         String getWireName() {
             return name().toLowerCase(Locale.ROOT);

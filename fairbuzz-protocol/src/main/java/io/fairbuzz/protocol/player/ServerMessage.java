@@ -102,6 +102,9 @@ public sealed interface ServerMessage {
             List<String> disqualified)
             implements ServerMessage {}
 
+    /** The {@code media} message: the sealed files to preload, in order. It replaces any list of a lower {@code revision}. */
+    record MediaList(int revision, List<String> urls) implements ServerMessage {}
+
     /** The {@code error} message: the reply to a malformed frame. */
     record FrameError(String code, String detail) implements ServerMessage {}
 

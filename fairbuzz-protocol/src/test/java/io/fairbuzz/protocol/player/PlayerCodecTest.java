@@ -77,6 +77,7 @@ class PlayerCodecTest {
                 new ServerMessage.Welcome("r", text, List.of(text), text, true),
                 new ServerMessage.Move(List.of(text, "ws://b")),
                 new ServerMessage.Recap(question, "{\"a\": 1.0}", 100, text, true),
+                new ServerMessage.MediaList(question, List.of(text)),
                 new ServerMessage.Recap(question, "null", 100, null, false),
                 new ServerMessage.JudgedOutcome(question, 1, false, text, top.get(0), List.of(text)),
                 new ServerMessage.JudgedOutcome(question, 2, true, null, null, List.of()),

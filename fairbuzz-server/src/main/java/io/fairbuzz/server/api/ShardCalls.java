@@ -42,7 +42,11 @@ final class ShardCalls {
 
     /** Like {@link #callRoom}, for a {@code command} that must not take effect after a later one. */
     CompletableFuture<HostReply> callFenced(ApiRequest request, HostRequest command) {
-        String roomId = RouteParameters.getRoomId(request);
+        return callFenced(request, RouteParameters.getRoomId(request), command);
+    }
+
+    /** For a request without a room in its path. {@code roomId} selects the shard. */
+    CompletableFuture<HostReply> callFenced(ApiRequest request, String roomId, HostRequest command) {
         return createFencedWrites(roomId)
                 .submitWrite(
                         request,

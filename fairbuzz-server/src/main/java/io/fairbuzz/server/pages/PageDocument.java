@@ -47,7 +47,7 @@ record PageDocument(String html, String contentSecurityPolicy) {
         // Pages fail over to other nodes, whose addresses change while a page is open.
         return new PageDocument(
                 html,
-                "default-src 'self' " + String.join(" ", hashSources) + "; img-src data:;"
+                "default-src 'self' " + String.join(" ", hashSources) + "; img-src data: blob:; media-src blob:;"
                         + " connect-src http: https: ws: wss:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'");
     }
 

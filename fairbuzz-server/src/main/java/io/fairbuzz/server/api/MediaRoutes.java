@@ -1,0 +1,154 @@
+package io.fairbuzz.server.api;
+
+import static io.fairbuzz.server.api.RouteParameters.ROOM_PATH;
+import static io.fairbuzz.server.api.RouteParameters.getRoomId;
+
+import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.model.MediaAnnouncement;
+import io.fairbuzz.core.model.RoomIds;
+import io.fairbuzz.protocol.host.BulkMediaResponse;
+import io.fairbuzz.protocol.host.BulkMediaResponse.Failure;
+import io.fairbuzz.protocol.host.HostLimits;
+import io.fairbuzz.protocol.host.Problem;
+import io.fairbuzz.protocol.host.RoomMedia;
+import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.cluster.ClusterView;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/** Announces sealed media to rooms. A URL is only stored and passed on: no node fetches it. */
+final class MediaRoutes {
+    private static final String MEDIA_PATH = ROOM_PATH + "/media";
+
+    /** The refusals of a whole shard that no retry changes. Any other fails a bulk request, which is safe to repeat. */
+    private static final List<Integer> PERMANENT_STATUSES = List.of(404, 409, 410);
+
+    private final ShardCalls shards;
+    private final ClusterView cluster;
+    private final Executor workers;
+
+    MediaRoutes(ShardCalls shards, ClusterView cluster, Executor workers) {
+        this.shards = shards;
+        this.cluster = cluster;
+        this.workers = workers;
+    }
+
+    List<Route> getRoutes() {
+        return List.of(
+                new Route(HttpMethod.GET, MEDIA_PATH, Access.READ, this::getMedia),
+                new Route(HttpMethod.PUT, MEDIA_PATH, Access.WRITE, this::announceToRoom),
+                new Route(HttpMethod.POST, "/v1/media", Access.WRITE, this::announceToRooms));
+    }
+
+    private CompletableFuture<FullHttpResponse> getMedia(ApiRequest request) {
+        requireUpgradedCluster();
+        String roomId = getRoomId(request);
+        return shards.callRoom(roomId, new HostRequest.GetMedia(roomId)).thenApply(reply -> {
+            MediaAnnouncement announcement = ((HostReply.Media) reply).announcement();
+            return Responses.createJson(
+                    HttpResponseStatus.OK, new RoomMedia(announcement.revision(), announcement.urls()));
+        });
+    }
+
+    private CompletableFuture<FullHttpResponse> announceToRoom(ApiRequest request) {
+        List<String> urls = decodeUrls(JsonFields.parseBody(request.body(), List.of("urls")));
+        requireUpgradedCluster();
+        String roomId = getRoomId(request);
+        return shards.callFenced(request, new HostRequest.AnnounceMedia(List.of(roomId), urls))
+                .thenApply(reply -> {
+                    if (((HostReply.Replies) reply).replies().getFirst() instanceof HostReply.Failure failure) {
+                        throw ShardCalls.createRoomError(failure.reason(), roomId);
+                    }
+                    return new DefaultFullHttpResponse(
+                            HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT, Unpooled.EMPTY_BUFFER);
+                });
+    }
+
+    private CompletableFuture<FullHttpResponse> announceToRooms(ApiRequest request) {
+        JsonFields fields = JsonFields.parseBody(request.body(), List.of("room_ids", "urls"));
+        List<String> roomIds =
+                fields.requireStrings("room_ids", HostLimits.MAX_BULK_ROOM_COUNT, HostLimits::isValidName, "a room ID");
+        List<String> urls = decodeUrls(fields);
+        String token = request.findQueryParameter("fencing_token");
+        if (token != null) {
+            throw ApiException.createFieldError("fencing_token", "absent from a request for several rooms", token);
+        }
+        requireUpgradedCluster();
+        List<CompletableFuture<List<Failure>>> calls =
+                roomIds.stream().distinct().collect(Collectors.groupingBy(RoomIds::parseShard)).values().stream()
+                        .map(shardRoomIds ->
+                                announceInShard(request, new HostRequest.AnnounceMedia(shardRoomIds, urls)))
+                        .toList();
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(
+                        _ -> Responses.createJson(
+                                HttpResponseStatus.OK,
+                                new BulkMediaResponse(calls.stream()
+                                        .flatMap(call -> call.join().stream())
+                                        .toList())),
+                        workers);
+    }
+
+    private CompletableFuture<List<Failure>> announceInShard(ApiRequest request, HostRequest.AnnounceMedia command) {
+        List<String> roomIds = command.roomIds();
+        return CompletableFuture.completedFuture(command)
+                .thenCompose(_ -> shards.callFenced(request, roomIds.getFirst(), command))
+                .thenApply(reply -> listFailures(roomIds, ((HostReply.Replies) reply).replies()))
+                .exceptionally(failure -> {
+                    if (failure.getCause() instanceof ApiException error
+                            && PERMANENT_STATUSES.contains(error.toProblem().status())) {
+                        // The error names the first room, but applies to all.
+                        Problem problem = error.toProblem();
+                        return roomIds.stream()
+                                .map(roomId -> new Failure(
+                                        roomId,
+                                        problem.status(),
+                                        problem.code(),
+                                        "room_id=" + ApiException.truncateValue(roomId)
+                                                + " does not exist, or was restored from a backup"))
+                                .toList();
+                    }
+                    throw new CompletionException(failure.getCause());
+                });
+    }
+
+    private static List<Failure> listFailures(List<String> roomIds, List<HostReply> replies) {
+        List<Failure> failures = new ArrayList<>();
+        for (int index = 0; index < roomIds.size(); index++) {
+            if (replies.get(index) instanceof HostReply.Failure failure) {
+                Problem problem = ShardCalls.createRoomError(failure.reason(), roomIds.get(index))
+                        .toProblem();
+                failures.add(new Failure(roomIds.get(index), problem.status(), problem.code(), problem.detail()));
+            }
+        }
+        return failures;
+    }
+
+    private static List<String> decodeUrls(JsonFields fields) {
+        return fields.requireStrings(
+                "urls",
+                HostLimits.MAX_MEDIA_URL_COUNT,
+                HostLimits::isValidMediaUrl,
+                "an absolute https: or http: URL of at most " + HostLimits.MAX_MEDIA_URL_BYTES
+                        + " ASCII characters, without a user name or password");
+    }
+
+    private void requireUpgradedCluster() {
+        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_3) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE, "media can be announced once every node runs release 0.3.0 or later");
+        }
+    }
+}
