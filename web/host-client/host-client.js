@@ -148,6 +148,40 @@ export class HostClient {
   }
 
   /**
+   * Replaces the list of files from `sealMedia` that the room's clients preload.
+   * @param {string} roomId
+   * @param {string[]} urls At most 16, in download order.
+   * @param {CallOptions} [options]
+   */
+  async announceMedia(roomId, urls, options) {
+    await this.#callFenced('PUT', formatPath`/v1/rooms/${roomId}`, '/media', options, { urls });
+  }
+
+  /**
+   * Like `announceMedia`, for any number of rooms.
+   * @param {string[]} roomIds
+   * @param {string[]} urls
+   * @param {CallOptions} [options]
+   * @returns {Promise<{room_id: string, status: number, code: string, detail: string}[]>} The rooms that are unknown,
+   *   closed, deleted or restored.
+   */
+  async announceMediaToRooms(roomIds, urls, options) {
+    const calls = splitArray('roomIds', roomIds, MAX_BATCH_SIZE).map((batch) =>
+      this.#callApi('POST', '/v1/media', options, { room_ids: batch, urls }),
+    );
+    return (await Promise.all(calls)).flatMap((response) => response.failures);
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {CallOptions} [options]
+   * @returns {Promise<{revision: number, urls: string[]}>}
+   */
+  async getMedia(roomId, options) {
+    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/media`, options);
+  }
+
+  /**
    * @param {string} roomId
    * @param {number} question
    * @param {Api.QuestionBody} body

@@ -5,6 +5,8 @@ export { joinRoom, Player } from './player.js';
 /** @typedef {import('./connection-pool.js').ConnectionState} ConnectionState */
 /** @typedef {import('./connection-pool.js').StandbyMode} StandbyMode */
 /** @typedef {import('./round-summary.js').RoundSummary} RoundSummary */
+/** @typedef {import('./media-presenter.js').MediaEvent} MediaEvent */
+/** @typedef {import('./media-loader.js').PreloadStatus} PreloadStatus */
 /** @typedef {import('./round.js').PassCause} PassCause */
 /** @typedef {import('./messages.js').Welcome} Welcome */
 /** @typedef {import('./messages.js').Prompt} Prompt */

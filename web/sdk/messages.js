@@ -71,6 +71,7 @@
  *   late?: boolean}} Recap
  */
 
+/** @typedef {{type: 'media', revision: number, urls: string[]}} MediaList */
 /** @typedef {{type: 'move', endpoints: string[]}} Move */
 /** @typedef {{type: 'ping', id: number, next_ms: number}} Ping */
 /** @typedef {{type: 'cutoff', question: number, cutoff_us: number}} Cutoff */
@@ -79,7 +80,7 @@
 /** @typedef {{type: 'error', code: string, detail: string}} ProtocolError */
 /**
  * @typedef {Welcome | Move | Ping | Prompt | Recap | Cutoff | Receipt | Refusal | Ruling | JudgedOutcome
- *   | ProtocolError} ServerMessage
+ *   | MediaList | ProtocolError} ServerMessage
  */
 
 /** @typedef {{type: 'join', token: string, session_id: string}} Join */

@@ -4,6 +4,12 @@ import { MAX_WALL_CLOCK_CORRECTION_MS, Stopwatch } from './stopwatch.js';
 /** A page that gets no animation frame within this time is treated as hidden. */
 const ANIMATION_FRAME_TIMEOUT_MS = 1000;
 
+/**
+ * Timing starts at most this long after a prompt with media. The server cannot tell decoding from an understated reaction,
+ * and flags more than 50 ms of either; see journal/sealed-media.md.
+ */
+const MAX_MEDIA_DELAY_MS = 40;
+
 /** An input event is dispatched after its `timeStamp`, so the pass waits this long for one from before the cutoff. */
 const INPUT_DISPATCH_GRACE_MS = 25;
 
@@ -44,6 +50,7 @@ export class Round {
   /** @type {Set<Press>} */
   #pendingPresses = new Set();
   #receivedAtMs = performance.now();
+  #latestDisplayAtMs = Infinity;
   /** @type {{atMs: number, stopwatch: Stopwatch} | undefined} */
   #display;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -64,11 +71,20 @@ export class Round {
     this.#isOpen = prompt.eligible !== false;
   }
 
-  /** Must be called after the prompt was written to the DOM, in the same task: the next frame then shows it. */
-  start() {
+  /**
+   * Must be called after the prompt was written to the DOM, in the same task: the next frame then shows it.
+   * @param {Promise<number | undefined>} [mediaDisplay] Yields the time at which the prompt's media appeared, if it did.
+   */
+  start(mediaDisplay) {
     if (!this.#isOpen) return;
     if (this.#previous?.submission) {
       this.#submit(this.#previous.submission);
+    } else if (mediaDisplay) {
+      const latestAtMs = (this.#latestDisplayAtMs = this.#receivedAtMs + MAX_MEDIA_DELAY_MS);
+      mediaDisplay.then((displayedAtMs = latestAtMs) => {
+        if (displayedAtMs < latestAtMs) this.#startStopwatch(displayedAtMs);
+      });
+      this.#timer = setTimeout(() => this.#startStopwatch(latestAtMs), latestAtMs - performance.now());
     } else if (document.hidden) {
       this.#startStopwatch(this.#receivedAtMs);
     } else {
@@ -138,6 +154,8 @@ export class Round {
    * @returns {Press | undefined}
    */
   #createPress(inputAtMs, submit) {
+    // A busy page dispatches input before an overdue timer.
+    if (inputAtMs >= this.#latestDisplayAtMs) this.#startStopwatch(this.#latestDisplayAtMs);
     if (!this.#isOpen || !this.#display || inputAtMs < this.#display.atMs) return undefined;
     const reactionMs = this.#display.stopwatch.getElapsedMs(inputAtMs);
     /** @type {Press} */

@@ -1,10 +1,13 @@
 import { ConnectionPool } from './connection-pool.js';
+import { MediaPresenter } from './media-presenter.js';
 import { Outbox } from './outbox.js';
 import { Round } from './round.js';
 import { updateSummary } from './round-summary.js';
 import { mayHaveSeat, SeatStore } from './seat-store.js';
 /** @import { ConnectionState, FinalState, StandbyMode } from './connection-pool.js' */
 /** @import { EndpointList } from './endpoint-list.js' */
+/** @import { PreloadStatus } from './media-loader.js' */
+/** @import { MediaEvent } from './media-presenter.js' */
 /** @import { PassEvent } from './round.js' */
 /** @import { RoundSummary } from './round-summary.js' */
 /** @import * as Messages from './messages.js' */
@@ -25,6 +28,8 @@ const DEDUPLICATION_WINDOW_SIZE = 32;
  * @property {ConnectionState} state
  * @property {Messages.Welcome} welcome
  * @property {Messages.Prompt} prompt The listener must write the prompt to the DOM before it returns.
+ * @property {PreloadStatus} preload
+ * @property {MediaEvent} media The listener must add `element` to the DOM before it returns.
  * @property {Messages.Cutoff} cutoff
  * @property {Messages.Answer} answer
  * @property {PassEvent} pass
@@ -41,6 +46,7 @@ export class Session {
   #sessionId = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36)).join('-');
   #outbox = new Outbox((answer) => this.#pool.send(answer));
   #emitEvent;
+  #media;
   /** @type {ConnectionPool} */
   #pool;
   /** @type {SeatStore | undefined} Set by the first welcome, except for a spectator, who has no seat. */
@@ -59,6 +65,7 @@ export class Session {
   /** @param {SessionOptions} options */
   constructor({ endpoints, standby, getToken, emitEvent }) {
     this.#emitEvent = emitEvent;
+    this.#media = new MediaPresenter(emitEvent);
     this.#pool = new ConnectionPool(
       endpoints,
       standby,
@@ -95,6 +102,7 @@ export class Session {
   #handleStateChange(state) {
     if (this.isStopped) {
       this.round?.close();
+      this.#media.stop();
       this.#outbox.clear();
       this.#store?.releaseSession();
     }
@@ -109,6 +117,9 @@ export class Session {
         break;
       case 'prompt':
         this.#handlePrompt(message);
+        break;
+      case 'media':
+        this.#media.preloadFiles(message);
         break;
       case 'recap':
         this.#handleRecap(message);
@@ -126,6 +137,7 @@ export class Session {
         this.#handleDecision(message);
         break;
       case 'ruling':
+        this.#media.endQuestion(message.question);
         this.#lastRuledQuestion = Math.max(this.#lastRuledQuestion, message.question);
         this.#handleDecision(message);
         break;
@@ -186,8 +198,9 @@ export class Session {
     });
     this.round = round;
     this.summary = updateSummary(this.summary, prompt);
+    const mediaDisplay = this.#media.presentMedia(prompt);
     this.#emitEvent('prompt', prompt);
-    round.start();
+    round.start(mediaDisplay);
   }
 
   /**

@@ -5,6 +5,7 @@ import { getElement, updateChildren } from '../shared/dom.js';
 import { createChoiceItem } from './choice-item.js';
 import { parseChoices } from './choice-list.js';
 import { showDialog } from './dialog.js';
+import { MediaForm } from './media-form.js';
 import { createQuestionBody, listWarnings } from './question-body.js';
 import { QuestionOpener } from './question-opener.js';
 /** @import { Room } from '../../host-client/index.js' */
@@ -17,6 +18,7 @@ export class QuestionForm {
   #onOpened;
   #opener;
   #draftName;
+  #mediaForm;
   #form = /** @type {HTMLFormElement} */ (getElement('question-form'));
   #openButton = /** @type {HTMLButtonElement} */ (getElement('open-question'));
   #preview = getElement('choice-preview');
@@ -31,7 +33,11 @@ export class QuestionForm {
   constructor(context, onOpened) {
     this.#context = context;
     this.#onOpened = onOpened;
-    this.#opener = new QuestionOpener(context, (draft) => this.#clearDraft(draft));
+    this.#mediaForm = new MediaForm(context, () => showError(undefined, this.#alert));
+    this.#opener = new QuestionOpener(context, ({ draft, body }) => {
+      this.#clearDraft(draft);
+      this.#mediaForm.clearUsedFile(body.prompt);
+    });
     this.#draftName = `draft:${context.roomId}`;
     this.#updateDraft(loadTabValue(this.#draftName) ?? {});
     this.#form.addEventListener('input', () => this.#updateDraft({}));
@@ -53,6 +59,7 @@ export class QuestionForm {
   async #openQuestion() {
     const draft = this.#readDraft();
     const body = createQuestionBody(draft);
+    Object.assign(body.prompt, { sealed_media: this.#mediaForm.getReference() });
     const question = this.#opener.nextQuestion;
     const warnings = listWarnings(body, this.#connectedPlayerCount);
     if (warnings.length > 0 && !(await showDialog('Open this question?', warnings, { label: 'Open anyway' }))) return;

@@ -21,7 +21,7 @@ export class QuestionOpener {
 
   /**
    * @param {RoomContext} context
-   * @param {(draft: QuestionDraft) => void} onOpened Called once for each question that this tab opened.
+   * @param {(attempt: Attempt) => void} onOpened Called once for each question that this tab opened.
    */
   constructor(context, onOpened) {
     this.#context = context;
@@ -59,7 +59,7 @@ export class QuestionOpener {
     this.#openedAttempts.add(attempt);
     if (!this.#loadAttempts().includes(attempt)) return;
     this.#removeAttempts(({ question }) => question === attempt.question);
-    this.#onOpened(attempt.draft);
+    this.#onOpened(attempt);
   }
 
   /** @returns {Attempt[]} */

@@ -1,6 +1,7 @@
 import { joinRoom } from '../../sdk/index.js';
 import { getElement, setText } from '../shared/dom.js';
 import { CorrectionsView } from './corrections-view.js';
+import { addMediaListeners } from './media-view.js';
 import { describeConnection, describeProgress, describeResult } from './notices.js';
 import { QuestionView } from './question-view.js';
 import { hideRanking, showRanking } from './ranking-view.js';
@@ -26,6 +27,7 @@ if (token) {
 function addListeners(player) {
   const view = new QuestionView(player);
   const corrections = new CorrectionsView();
+  addMediaListeners(player);
 
   /**
    * A reply or judgement can arrive when the next question is already displayed.

@@ -17,7 +17,7 @@ export function formatCount(count, noun) {
  * @returns {{text: string, choices: string[]}}
  */
 export function parsePrompt(prompt) {
-  const { text = prompt, choices } = Object(prompt);
+  const { sealed_media, text = sealed_media ? '' : prompt, choices } = Object(prompt);
   return {
     text: typeof text === 'string' ? text : JSON.stringify(text),
     choices: Array.isArray(choices) ? choices.filter((choice) => typeof choice === 'string') : [],

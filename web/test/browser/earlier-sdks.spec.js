@@ -26,6 +26,7 @@ for (const [release, commit] of Object.entries(RELEASE_COMMITS)) {
     const message = page.locator('#message');
     /** @param {number} question */
     const playQuestion = async (question) => {
+      await room.callApi('PUT', 'media', { urls: [`${siteUrl}${question}.bin`] }); // A frame that it does not know.
       await room.openQuestion();
       await expect(message).toHaveText(`Prompt ${question}`);
       if (question === 2) {

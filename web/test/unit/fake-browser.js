@@ -187,6 +187,8 @@ export class FakeBrowser {
       state: [],
       welcome: [],
       prompt: [],
+      preload: [],
+      media: [],
       cutoff: [],
       answer: [],
       pass: [],
