@@ -1,8 +1,9 @@
 import { existsSync, mkdirSync, readFileSync } from 'node:fs';
-import { join } from 'node:path';
+import { dirname, join } from 'node:path';
 import { HostClient } from '@fairbuzz/host-client';
 import { Ledger } from './ledger.js';
 import { payWinners } from './payouts.js';
+import { publishPictures } from './pictures.js';
 import { replaceFile, ReviewQueue } from './reviews.js';
 import { runShow } from './rooms.js';
 /** @import { Show } from './rooms.js' */
@@ -27,6 +28,7 @@ const keysPath = join(stateDirectory, 'jwks.json');
 if (!existsSync(keysPath)) replaceFile(keysPath, JSON.stringify(await host.getSigningKeys()));
 const reviewQueue = new ReviewQueue(stateDirectory);
 const ledger = new Ledger(join(stateDirectory, 'ledger.jsonl'));
+await publishPictures(show, dirname(showPath), stateDirectory);
 
 const controller = new AbortController();
 await Promise.all([

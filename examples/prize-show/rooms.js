@@ -6,15 +6,20 @@ import { listReviews } from './reviews.js';
 /** @import { ReviewQueue } from './reviews.js' */
 
 const POLL_INTERVAL_MS = 1000;
+/** The time that the last player to join gets to download the pictures. */
+const PRELOAD_MS = 10_000;
 
 /**
- * The optional fields stand in for a moderator's decisions after the ruling. `rebound` means that the first to buzz
- * answered wrongly, so that the next question is for the others.
+ * `picture` is a path from the show's file. The other optional fields stand in for a moderator's decisions after the
+ * ruling. `rebound` means that the first to buzz answered wrongly, so that the next question is for the others.
  * @typedef {{body: QuestionBody, void_reason?: string, disqualified?: string[], banned?: string[],
- *   rebound?: boolean}} QuestionPlan
+ *   rebound?: boolean, picture?: string}} QuestionPlan
  */
 
-/** @typedef {{id: string, prize_cents: number, rooms: {players: string[], questions: QuestionPlan[]}[]}} Show */
+/**
+ * @typedef {{id: string, prize_cents: number, cdn_port?: number,
+ *   rooms: {players: string[], questions: QuestionPlan[]}[]}} Show
+ */
 
 /**
  * Plays all rooms, and deletes them once all are paid. Every call is idempotent, so a restarted backend repeats them.
@@ -33,6 +38,7 @@ export async function runShow(host, show, ledger, reviewQueue) {
       if (room && !room.closed && !ledger.paidRoomIds.has(room.room_id)) {
         try {
           if (room.last_question === 0) await invitePlayers(host, room.room_id, roomIndex, players);
+          if (room.last_question === 0) await announcePictures(host, room.room_id, questions);
           await playQuestions(host, room.room_id, questions);
           await waitUntil(() => applyDecisions(host, room.room_id, reviewQueue));
           await host.closeRoom(room.room_id);
@@ -96,6 +102,18 @@ async function playQuestions(host, roomId, plans) {
     for (const playerId of disqualified) await host.disqualifyPlayer(roomId, question, playerId, 'Broke the rules');
     for (const playerId of banned) await host.banPlayer(roomId, playerId, 'Broke the rules').catch(ignoreRestoredRoom);
   }
+}
+
+/**
+ * @param {HostClient} host
+ * @param {string} roomId
+ * @param {QuestionPlan[]} plans At most 16 of them have a picture.
+ */
+async function announcePictures(host, roomId, plans) {
+  const urls = plans.flatMap(({ body }) => Object(body.prompt).sealed_media?.url ?? []);
+  if (urls.length === 0) return;
+  await host.announceMedia(roomId, urls).catch(ignoreRestoredRoom);
+  await sleep(PRELOAD_MS);
 }
 
 /**

@@ -1,11 +1,15 @@
-import { execFileSync } from 'node:child_process';
-import { readFileSync, writeFileSync } from 'node:fs';
+import { execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { cpSync, readFileSync, writeFileSync } from 'node:fs';
+import { createServer } from 'node:net';
 import { join } from 'node:path';
+import { createInterface } from 'node:readline';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { expect } from '@playwright/test';
 import { HostClient, sealMedia } from '../../host-client/index.js';
-import { REPOSITORY_DIRECTORY } from './support/cluster.js';
+import { REPOSITORY_DIRECTORY, stopProcess } from './support/cluster.js';
 import { checkLayout, test } from './support/fixtures.js';
+import { listenOnFreePort } from './support/link-proxy.js';
 import { Cdn, createSound, scheduleBuzz, sealImage } from './support/media.js';
 /** @import { PlayerPage } from './support/player-page.js' */
 
@@ -201,4 +205,40 @@ test('the host page seals, checks and announces a picture', async ({ page, host,
   await host.clickButton('Open question');
   await expectPicture(ada);
   await expect(page.getByAltText('Preview')).toHaveCount(0);
+});
+
+test('the example backend plays its picture round', async ({ cluster, openPhone }) => {
+  const cwd = test.info().outputPath('example');
+  cpSync(join(REPOSITORY_DIRECTORY, 'examples/prize-show'), cwd, {
+    recursive: true,
+    filter: (path) => !/(node_modules|state)$/.test(path),
+  });
+  cpSync(join(REPOSITORY_DIRECTORY, 'web/host-client'), join(cwd, 'node_modules/@fairbuzz/host-client'), {
+    recursive: true,
+  });
+  /** @type {import('../../../examples/prize-show/rooms.js').Show} */
+  const show = JSON.parse(readFileSync(join(cwd, 'show.json'), 'utf8'));
+  show.rooms = [{ players: ['ana'], questions: show.rooms[0].questions.filter((plan) => plan.picture) }];
+  const reservation = createServer();
+  show.cdn_port = await listenOnFreePort(reservation);
+  await once(reservation.close(), 'close');
+  writeFileSync(join(cwd, 'show.json'), JSON.stringify(show));
+  writeFileSync(join(cwd, 'cluster.json'), JSON.stringify({ api_key: cluster.apiKey, nodes: cluster.nodes }));
+
+  const backend = spawn(process.execPath, ['main.js', 'cluster.json', 'show.json', 'state'], {
+    cwd,
+    stdio: ['ignore', 'pipe', 'inherit'],
+  });
+  try {
+    const [line] = await once(createInterface(backend.stdout), 'line');
+    const ana = await openPhone(JSON.parse(line).join_url);
+    await expect(ana.page.locator('#media img')).toHaveJSProperty('naturalWidth', 600, { timeout: 60_000 });
+    expect(ana.receivedMessages.filter(({ type }) => type === 'media')).toHaveLength(1);
+    await ana.tapButton('Italy');
+    await expect
+      .poll(() => ana.receivedMessages.find(({ type }) => type === 'ruling')?.you)
+      .toMatchObject({ rank: 1, correct: true });
+  } finally {
+    await stopProcess(backend);
+  }
 });
