@@ -153,7 +153,7 @@ paths:
     put:
       operationId: announceMedia
       summary: Replace the list of sealed files that the room's clients preload
-      description: Returns 503 until every node runs 0.3.0 or later.
+      description: Fails with upgrade_incomplete until every node runs 0.3.0 or later.
       parameters:
         - $ref: "#/components/parameters/FencingToken"
       requestBody:

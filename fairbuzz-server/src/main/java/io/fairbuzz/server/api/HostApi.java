@@ -87,7 +87,7 @@ public final class HostApi implements AutoCloseable {
         routes.addAll(new JudgementRoutes(shards, workers).getRoutes());
         routes.addAll(new CertificateRoutes(shards, security, workers).getRoutes());
         routes.addAll(new BulkOpeningRoutes(shards, workers).getRoutes());
-        routes.addAll(new MediaRoutes(shards, cluster, workers).getRoutes());
+        routes.addAll(new MediaRoutes(shards, workers).getRoutes());
         routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
         routes.addAll(new OperatorRoutes(
                         transport.getLocalNodeId(),

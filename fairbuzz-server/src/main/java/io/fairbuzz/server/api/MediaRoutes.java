@@ -3,7 +3,6 @@ package io.fairbuzz.server.api;
 import static io.fairbuzz.server.api.RouteParameters.ROOM_PATH;
 import static io.fairbuzz.server.api.RouteParameters.getRoomId;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.MediaAnnouncement;
@@ -14,7 +13,6 @@ import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.Problem;
 import io.fairbuzz.protocol.host.RoomMedia;
 import io.fairbuzz.server.auth.Access;
-import io.fairbuzz.server.cluster.ClusterView;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -33,15 +31,13 @@ final class MediaRoutes {
     private static final String MEDIA_PATH = ROOM_PATH + "/media";
 
     /** The refusals of a whole shard that no retry changes. Any other fails a bulk request, which is safe to repeat. */
-    private static final List<Integer> PERMANENT_STATUSES = List.of(404, 409, 410);
+    private static final List<String> PERMANENT_CODES = List.of("room_not_found", "not_in_backup", "room_read_only");
 
     private final ShardCalls shards;
-    private final ClusterView cluster;
     private final Executor workers;
 
-    MediaRoutes(ShardCalls shards, ClusterView cluster, Executor workers) {
+    MediaRoutes(ShardCalls shards, Executor workers) {
         this.shards = shards;
-        this.cluster = cluster;
         this.workers = workers;
     }
 
@@ -53,7 +49,6 @@ final class MediaRoutes {
     }
 
     private CompletableFuture<FullHttpResponse> getMedia(ApiRequest request) {
-        requireUpgradedCluster();
         String roomId = getRoomId(request);
         return shards.callRoom(roomId, new HostRequest.GetMedia(roomId)).thenApply(reply -> {
             MediaAnnouncement announcement = ((HostReply.Media) reply).announcement();
@@ -64,7 +59,6 @@ final class MediaRoutes {
 
     private CompletableFuture<FullHttpResponse> announceToRoom(ApiRequest request) {
         List<String> urls = decodeUrls(JsonFields.parseBody(request.body(), List.of("urls")));
-        requireUpgradedCluster();
         String roomId = getRoomId(request);
         return shards.callFenced(request, new HostRequest.AnnounceMedia(List.of(roomId), urls))
                 .thenApply(reply -> {
@@ -85,7 +79,6 @@ final class MediaRoutes {
         if (token != null) {
             throw ApiException.createFieldError("fencing_token", "absent from a request for several rooms", token);
         }
-        requireUpgradedCluster();
         List<CompletableFuture<List<Failure>>> calls =
                 roomIds.stream().distinct().collect(Collectors.groupingBy(RoomIds::parseShard)).values().stream()
                         .map(shardRoomIds ->
@@ -108,7 +101,7 @@ final class MediaRoutes {
                 .thenApply(reply -> listFailures(roomIds, ((HostReply.Replies) reply).replies()))
                 .exceptionally(failure -> {
                     if (failure.getCause() instanceof ApiException error
-                            && PERMANENT_STATUSES.contains(error.toProblem().status())) {
+                            && PERMANENT_CODES.contains(error.toProblem().code())) {
                         // The error names the first room, but applies to all.
                         Problem problem = error.toProblem();
                         return roomIds.stream()
@@ -143,12 +136,5 @@ final class MediaRoutes {
                 HostLimits::isValidMediaUrl,
                 "an absolute https: or http: URL of at most " + HostLimits.MAX_MEDIA_URL_BYTES
                         + " ASCII characters, without a user name or password");
-    }
-
-    private void requireUpgradedCluster() {
-        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_3) {
-            throw new ApiException(
-                    ErrorCode.UNAVAILABLE, "media can be announced once every node runs release 0.3.0 or later");
-        }
     }
 }

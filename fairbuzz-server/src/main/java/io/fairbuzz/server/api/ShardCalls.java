@@ -120,7 +120,7 @@ final class ShardCalls {
                 throw failure == null && !isSupported(request)
                         ? new ApiException(
                                 ErrorCode.UPGRADE_INCOMPLETE,
-                                "allowed_players and the erasure of a player need release 0.3.0 on every member, but the cluster has protocol_version="
+                                "allowed_players, media and the erasure of a player need release 0.3.0 on every member, but the cluster has protocol_version="
                                         + cluster.getProtocolVersion())
                         : createError(HostReply.Reason.UNAVAILABLE, subject);
             });

@@ -100,7 +100,7 @@ class MediaRoutesTest {
     void sendsNoShardRequestDuringAnUpgrade() throws Exception {
         try (var upgrading = new ApiServer()) {
             var response = upgrading.call("PUT", ROOM_PATH + "/media", encodeRequest(null, URLS));
-            assertThat(response.body()).contains("503", "once every node runs release 0.3.0");
+            assertThat(response.body()).contains("upgrade_incomplete");
             assertThat(upgrading.shardRequests).isEmpty();
         }
     }
