@@ -22,6 +22,7 @@ for (const [type, sizes] of Object.entries({ 'image/jpeg': [640, 1280, 4000], 'a
       await cdn.start();
       const player = await joinPlayer('ada');
       await player.prompt.click();
+      /** @type {Record<string, number[]>} */
       const samples = { seal_ms: [], display_ms: [], reaction_ms: [], unexplained_ms: [] };
       for (let question = 1; question <= QUESTION_COUNT; question++) {
         const startedAtMs = performance.now();

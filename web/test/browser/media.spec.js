@@ -10,7 +10,7 @@ import { HostClient, sealMedia } from '../../host-client/index.js';
 import { REPOSITORY_DIRECTORY, stopProcess } from './support/cluster.js';
 import { checkLayout, test } from './support/fixtures.js';
 import { listenOnFreePort } from './support/link-proxy.js';
-import { Cdn, createSound, scheduleBuzz, sealImage } from './support/media.js';
+import { Cdn, createSound, readSealedFile, recordObjectUrls, scheduleBuzz, sealImage } from './support/media.js';
 /** @import { PlayerPage } from './support/player-page.js' */
 
 const MAX_QUESTION_COUNT = 6;
@@ -183,12 +183,12 @@ test('the host page seals, checks and announces a picture', async ({ page, host,
   const ada = await joinPlayer('ada');
   await host.openRoom(room.getHostUrl());
   await page.getByText('Add a picture or sound').click();
+  await recordObjectUrls(page);
   const fileInput = page.getByLabel('File, up to 4 MB');
   await fileInput.setInputFiles({ name: 'a.svg', mimeType: 'image/svg+xml', buffer: content });
   await expect(page.locator('#media-error')).toContainText('other than SVG');
   await fileInput.setInputFiles({ name: 'lima.jpg', mimeType: 'image/jpeg', buffer: content });
-  const [download] = await Promise.all([page.waitForEvent('download'), page.getByText('Save the sealed file').click()]);
-  const [fileName, bytes] = [download.suggestedFilename(), readFileSync(await download.path())];
+  const { fileName, bytes } = await readSealedFile(page);
   await page.reload();
   await host.clickButton('Open question');
   await expect(page.locator('#question-form')).toContainText('Send the picture or sound to the players first');

@@ -91,3 +91,27 @@ export function scheduleBuzz(page, reactionMs) {
     observer.observe(/** @type {Node} */ (document.getElementById('media')), { childList: true, attributes: true });
   }, reactionMs);
 }
+
+/** @param {Page} page */
+export function recordObjectUrls(page) {
+  return page.evaluate(() => {
+    const { createObjectURL } = URL;
+    URL.createObjectURL = (blob) => {
+      const url = createObjectURL(blob);
+      Reflect.set(window, url, blob);
+      return url;
+    };
+  });
+}
+
+/**
+ * Reads the target of the host page's download link, because Playwright reports no download in Firefox.
+ * @param {Page} page Requires `recordObjectUrls`.
+ */
+export async function readSealedFile(page) {
+  const link = page.getByRole('link', { name: 'Save the sealed file' });
+  const values = await link.evaluate(async (/** @type {HTMLAnchorElement} */ { href }) =>
+    [...new Uint8Array(await Reflect.get(window, href).arrayBuffer())].join(),
+  );
+  return { fileName: String(await link.getAttribute('download')), bytes: Uint8Array.from(values.split(','), Number) };
+}
