@@ -63,7 +63,11 @@ export class Connection {
     const options = { signal: this.#abortController.signal };
     this.#socket.addEventListener('open', () => this.#handleOpen(listener), options);
     this.#socket.addEventListener('close', (event) => listener.onClose(event.code, event.reason), options);
-    this.#socket.addEventListener('message', (event) => this.#handleMessage(JSON.parse(event.data), listener), options);
+    this.#socket.addEventListener(
+      'message',
+      ({ data }) => typeof data === 'string' && this.#handleMessage(JSON.parse(data), listener),
+      options,
+    );
   }
 
   /** @param {ClientMessage} message */

@@ -10,9 +10,10 @@ test('rejects an empty token and endpoints that are not WebSocket URLs', () => {
   assert.throws(() => joinRoom({ token: 'token', endpoints: ['n1.test:7400'] }), /n1.test:7400/);
 });
 
-test('answers pings at once and ignores unknown message types', (context) => {
+test('answers pings at once and ignores unknown message types and binary frames', (context) => {
   const { player, socket } = new FakeBrowser(context).joinPlayer();
   socket.deliver({ type: 'future' });
+  socket.dispatchEvent(new MessageEvent('message', { data: new Blob(['{}']) }));
   socket.deliver({ type: 'ping', id: 7, next_ms: 1000 });
   assert.deepEqual(socket.sentMessages.at(-1), { type: 'pong', id: 7 });
   assert.equal(player.state, 'connected');
