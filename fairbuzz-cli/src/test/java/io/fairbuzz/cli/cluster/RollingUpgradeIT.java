@@ -9,6 +9,9 @@ import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.QuestionBody;
+import io.fairbuzz.protocol.host.RoomSettings;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -91,6 +94,9 @@ class RollingUpgradeIT {
                                 && admin.getStatus().risks().isEmpty(),
                         "no risk after the upgrade of " + node.nodeId(),
                         TIMEOUT);
+                if (nodeIndex < manifest.nodes().size() - 1) {
+                    assertAllowlistIsRefused(host, nodeIndex);
+                }
             }
             Polling.waitUntil(
                     () -> admin.getStatus().protocolVersion() > PREVIOUS_PROTOCOL_VERSION,
@@ -114,6 +120,18 @@ class RollingUpgradeIT {
             assertThat(Main.createCommandLine().execute("status", "--cluster=" + manifestFile))
                     .isZero();
         }
+    }
+
+    /** The node after {@code upgradedIndex} still runs the previous release. */
+    private static void assertAllowlistIsRefused(HostClient host, int upgradedIndex) {
+        String path = "/v1/rooms/" + host.createRoom(RoomSettings.DEFAULT).join() + "/questions/1";
+        byte[] body = HostJson.encode(QuestionBody.of("?").withAllowedPlayers(List.of("a")));
+        assertThat(host.sendOnce(upgradedIndex, "PUT", path, body).join().body())
+                .asString()
+                .contains("upgrade_incomplete");
+        assertThat(host.sendOnce(upgradedIndex + 1, "PUT", path, body).join().body())
+                .asString()
+                .contains("allowed_players is not a known field");
     }
 
     private static String formatBuzzerWorkload(double judgementShare) {

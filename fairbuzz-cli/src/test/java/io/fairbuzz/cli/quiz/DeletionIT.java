@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Searches the nodes' data directories for the bytes of deleted rooms. */
+/** Searches the nodes' data directories for the bytes of deleted rooms and erased players. */
 @Tag("slow")
 class DeletionIT extends QuizFixture {
     private final SplittableRandom random = new SplittableRandom(1);
@@ -102,8 +102,7 @@ class DeletionIT extends QuizFixture {
 
         host.deleteRoom(storedRoomId).get();
         assertGone(storedRoomId);
-        Polling.waitUntil(
-                () -> IntStream.range(0, 3).allMatch(this::isGaugeZero), "no pending erasure", Duration.ofSeconds(60));
+        waitUntilGaugesAreZero();
         assertThat(findFiles(storedMarker)).isEmpty();
     }
 
@@ -117,6 +116,60 @@ class DeletionIT extends QuizFixture {
                     .noneMatch(file -> file.contains(directory));
         }
         waitUntilErased(marker);
+    }
+
+    @Test
+    void anErasedPlayerLeavesEveryDiskAndChangesNoRuling() throws Exception {
+        String marker = createMarker();
+        String reason = createMarker();
+        var erased = joinRoom(marker, 0);
+        var disqualified = joinRoom("disqualified", 1);
+        var winner = joinRoom("winner", 2);
+        host.openQuestion(
+                        roomId,
+                        1,
+                        QUESTION.withExcludedPlayers(List.of(marker))
+                                .withAllowedPlayers(List.of(marker, "disqualified", "winner")))
+                .get();
+        erased.sendAnswer(1, 1_000, marker);
+        erased.awaitFrame("refusal", 1);
+        disqualified.sendAnswer(1, 1_000, "a");
+        winner.sendAnswer(1, 2_000, "a");
+        Ruling expectedRuling = awaitRuling(1);
+        host.disqualifyPlayer(roomId, 1, "disqualified", reason).get();
+        host.banPlayer(roomId, "disqualified", reason).get();
+        // This erasure moves the room into table files and snapshots.
+        host.erasePlayer(roomId, "unknown").get();
+        waitUntilGaugesAreZero();
+        assertThat(findFiles(marker)).anyMatch(file -> file.contains("/snapshots/"));
+        assertThat(findFiles(reason)).anyMatch(file -> file.contains("/snapshots/"));
+
+        String primary = host.getRoom(roomId).get().primary();
+        cluster.killNode(primary);
+        host.erasePlayer(roomId, marker).get();
+        host.closeRoom(roomId).get();
+        host.erasePlayer(roomId, "disqualified").get();
+        cluster.restartNode(primary);
+        cluster.waitUntilReady(primary);
+        waitUntilGaugesAreZero();
+
+        assertThat(findFiles(marker)).isEmpty();
+        assertThat(findFiles(reason)).isEmpty();
+        assertThat(awaitRuling(1)).isEqualTo(expectedRuling);
+        assertThat(host.getOutcome(roomId, 1).get().winner()).isEqualTo("winner");
+        assertThat(host.listAnswers(roomId, 1, null, 9).get().answers())
+                .map(answer -> answer.playerId() + " " + answer.evidence().has("erased") + " "
+                        + answer.evidence().has("round_trip_us"))
+                .containsExactly("disqualified true false", "winner false true");
+    }
+
+    private void waitUntilGaugesAreZero() throws Exception {
+        Polling.waitUntil(
+                () -> IntStream.range(0, 3).allMatch(this::isGaugeZero), "no pending erasure", Duration.ofSeconds(60));
+    }
+
+    private String createMarker() {
+        return Long.toUnsignedString(random.nextLong(), 36);
     }
 
     private boolean isGaugeZero(int nodeIndex) {
@@ -149,7 +202,7 @@ class DeletionIT extends QuizFixture {
 
     /** Returns incompressible text that is in the player ID, prompt, choice and reasons of the room. */
     private String playQuestion() throws Exception {
-        String marker = Long.toUnsignedString(random.nextLong(), 36);
+        String marker = createMarker();
         var player = joinRoom(marker, 0);
         host.openQuestion(roomId, 1, QuestionBody.of(marker).withMinReactionMs(0))
                 .get();

@@ -72,6 +72,21 @@ class LateWinnerTest {
         assertThat(listReported()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureRemovesThePlayerButNotTheDoubt(boolean disqualified) {
+        sendAnswer(late, 250, "a");
+        if (disqualified) {
+            shard.judgeQuestion("late");
+        }
+        shard.submitRequest(new HostRequest.ErasePlayer(ShardFixture.ROOM, "late"));
+        shard.advanceMillis(200);
+
+        assertThat(shard.getJudgedRuling(1).lateWinners())
+                .isEqualTo(disqualified ? List.of() : List.of(new LateWinner("", 250_000)));
+        assertThat(listReported()).isEmpty();
+    }
+
     @Test
     void deletionErasesIt() {
         sendAnswer(late, 250, "a");

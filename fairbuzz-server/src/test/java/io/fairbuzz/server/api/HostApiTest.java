@@ -181,6 +181,23 @@ class HostApiTest {
     }
 
     @Test
+    void refusesAllowlistsAndErasuresUntilEveryMemberIsUpgraded() throws Exception {
+        String body = "{\"prompt\":1,\"allowed_players\":[]}";
+        assertProblem(server.call("PUT", QUESTION_PATH, body), 409, "upgrade_incomplete");
+        assertProblem(server.call("POST", ROOM_PATH + "/players/a/erase", ""), 409, "upgrade_incomplete");
+        String bulkBody =
+                "{\"rooms\":[{\"room_id\":\"%s\",\"question\":1,\"allowed_players\":[\"a\"]}],\"body\":{\"prompt\":1}}"
+                        .formatted(ROOM_ID);
+        assertThat(server.call("POST", "/v1/questions", bulkBody).body()).contains("upgrade_incomplete");
+        server.cluster.hasControlLeader = false;
+        assertProblem(server.call("PUT", QUESTION_PATH, body), 503, "unavailable");
+        assertThat(server.shardRequests).isEmpty();
+
+        server.cluster.raiseProtocolVersion();
+        assertThat(server.call("PUT", QUESTION_PATH, body).statusCode()).isEqualTo(201);
+    }
+
+    @Test
     void deniesAnUnknownShardOnlyWithAControlLeader() throws Exception {
         assertProblem(server.call("GET", "/v1/rooms/r9-0123456789abcdef", ""), 404, "room_not_found");
         assertProblem(server.call("GET", "/v1/feeds/9", ""), 404, "feed_not_found");

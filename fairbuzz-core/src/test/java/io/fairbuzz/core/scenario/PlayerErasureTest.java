@@ -1,0 +1,80 @@
+package io.fairbuzz.core.scenario;
+
+import static io.fairbuzz.core.scenario.ShardFixture.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.ListedPlayer;
+import io.fairbuzz.core.host.ListedQuestion;
+import io.fairbuzz.core.model.QuestionSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PlayerErasureTest {
+    private static final HostReply DONE = new HostReply.Created(false);
+
+    private final ShardFixture shard = new ShardFixture();
+
+    @Test
+    void isRefusedDuringThePlayersQuestionAndThenKeepsOnlyTheBanAndTheDisqualification() {
+        TestConnection erased = shard.joinPlayer(shard.gatewayA, "erased");
+        TestConnection other = shard.joinPlayer(shard.gatewayA, "other");
+        shard.openQuestion(1, 60_000);
+        shard.advanceMillis(300);
+        erased.sendAnswer(250);
+        assertThat(erasePlayer("erased")).isEqualTo(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
+        assertThat(erasePlayer("unknown")).isEqualTo(DONE);
+        other.sendAnswer(600);
+        shard.advanceMillis(200);
+        assertThat(erased.frames).endsWith("ruling 1 winner=erased RANKED");
+        shard.judgeQuestion("erased");
+        shard.submitRequest(new HostRequest.SetBan(ROOM, "erased", "reason"));
+        var expectedOutcome = shard.getJudgedRuling(1).outcome();
+        var expectedAnswer = shard.getAnswer(1, "other");
+
+        assertThat(erasePlayer("erased")).isEqualTo(DONE);
+
+        assertThat(shard.getAnswer(1, "erased").judged().evidence().isErased()).isTrue();
+        assertThat(shard.getAnswer(1, "other")).isEqualTo(expectedAnswer);
+        assertThat(erasePlayer("other")).isEqualTo(DONE);
+        assertThat(other.frames).endsWith("close REMOVED");
+        assertThat(shard.getJudgedRuling(1).outcome()).isEqualTo(expectedOutcome);
+        assertThat(shard.getJudgedRuling(1).judgements())
+                .containsExactly(new StoredJudgement(1, "erased", "[erased]", expectedOutcome));
+        assertThat(((HostReply.PlayerList) shard.runQuery(new HostRequest.ListPlayers(ROOM, "", 9))).players())
+                .containsExactly(new ListedPlayer("erased", ListedPlayer.Presence.BANNED, "[erased]"));
+    }
+
+    @Test
+    void aNewPrimaryFinishesItWithoutARetry() {
+        for (int question = 1; question <= 200; question++) {
+            shard.openQuestion(
+                    question, new QuestionSettings("1", 1_000_000, 0, null, null, List.of("erased", "kept"), "00"));
+            shard.advanceMillis(30);
+        }
+        shard.submitRequest(new HostRequest.ErasePlayer(ROOM, "erased"));
+        shard.restartFromSnapshot();
+
+        assertThat(listExclusions()).containsOnly(List.of("kept"), List.of("erased", "kept"));
+
+        shard.advanceMillis(10_500);
+
+        assertThat(listExclusions()).hasSize(200).containsOnly(List.of("kept"));
+    }
+
+    private List<List<String>> listExclusions() {
+        return ((HostReply.QuestionList) shard.runQuery(new HostRequest.ListQuestions(ROOM, 0, 1_000)))
+                .questions().stream()
+                        .map(ListedQuestion::body)
+                        .map(QuestionSettings::excludedPlayers)
+                        .toList();
+    }
+
+    private HostReply erasePlayer(String playerId) {
+        var reply = shard.submitRequest(new HostRequest.ErasePlayer(ROOM, playerId));
+        shard.advanceMillis(200);
+        return reply.getNow(null);
+    }
+}
