@@ -26,7 +26,7 @@ final class PlayerErasures {
     private static final int STEP_COST = 16;
 
     private static final int JUDGEMENTS_PER_COST = 64;
-    private static final int LISTED_PLAYERS_PER_COST = 1_024;
+    private static final int LISTED_PLAYERS_PER_COST = 512;
 
     /** Bounds the search for the runner-up of an erased answer. */
     private static final int MAX_RIVAL_COUNT = 128;
