@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from 'node:timers/promises';
+import { selectQualifiers } from './knock-out.js';
 import { ignoreErrorCode, settleHeldPayouts } from './payouts.js';
 import { listReviews } from './reviews.js';
 /** @import { HostClient, QuestionBody } from '@fairbuzz/host-client' */
@@ -12,8 +13,9 @@ const PRELOAD_MS = 10_000;
 /**
  * `picture` is a path from the show's file. The other optional fields stand in for a moderator's decisions after the
  * ruling. `rebound` means that the first to buzz answered wrongly, so that the next question is for the others.
+ * After a question with `qualifier_count`, only that many of its fastest players may answer.
  * @typedef {{body: QuestionBody, void_reason?: string, disqualified?: string[], banned?: string[],
- *   rebound?: boolean, picture?: string}} QuestionPlan
+ *   rebound?: boolean, picture?: string, qualifier_count?: number}} QuestionPlan
  */
 
 /**
@@ -86,12 +88,21 @@ async function invitePlayers(host, roomId, roomIndex, playerIds) {
 async function playQuestions(host, roomId, plans) {
   /** @type {string[]} */
   let wrongPlayerIds = [];
-  for (const [index, { body, void_reason, disqualified = [], banned = [], rebound }] of plans.entries()) {
+  /** @type {string[] | undefined} */
+  let qualifierIds;
+  const isKnockOut = plans.some((plan) => plan.qualifier_count !== undefined);
+  for (const [index, plan] of plans.entries()) {
+    const { body, void_reason, disqualified = [], banned = [], rebound, qualifier_count } = plan;
     const question = index + 1;
     const exclusion = wrongPlayerIds.length > 0 && {
       excluded_players: [...(body.excluded_players ?? []), ...wrongPlayerIds],
     };
-    const opened = await host.openQuestion(roomId, question, { ...body, ...exclusion }).catch(ignoreRestoredRoom);
+    const allowlist = qualifierIds && { allowed_players: qualifierIds };
+    const opening = host.openQuestion(roomId, question, { ...body, ...exclusion, ...allowlist });
+    // After a restart, a judgement may have changed the qualifiers of a question that was opened before it.
+    const opened = await (isKnockOut ? opening.catch(ignoreErrorCode('body_differs')) : opening).catch(
+      ignoreRestoredRoom,
+    );
     if (!opened && question > (await host.getRoom(roomId)).last_question) return;
     const { winner } = await host.waitForRuling(roomId, question, { limit: 1 });
     // Without the void, the wrong answer would win. A disqualification would pay the runner-up, who has not answered.
@@ -101,6 +112,8 @@ async function playQuestions(host, roomId, plans) {
     if (void_reason) await host.voidQuestion(roomId, question, void_reason);
     for (const playerId of disqualified) await host.disqualifyPlayer(roomId, question, playerId, 'Broke the rules');
     for (const playerId of banned) await host.banPlayer(roomId, playerId, 'Broke the rules').catch(ignoreRestoredRoom);
+    if (qualifier_count !== undefined)
+      qualifierIds = (await selectQualifiers(host, roomId, question, qualifier_count)) ?? qualifierIds;
   }
 }
 

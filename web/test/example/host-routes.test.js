@@ -77,4 +77,6 @@ test('the host client and the SDK agree with the server', { timeout: 900_000 }, 
   assert.deepEqual([player.getRound(1)?.prompt, player.getRound(1)?.answer?.choice], ['Go', 'b']);
   await Promise.all([waitForEvent(player, 'state'), host.removePlayer(room_id, playerId)]);
   assert.deepEqual([player.state, player.closeReason], ['removed', 'removed']);
+  await host.erasePlayer(room_id, playerId);
+  assert.equal((await host.getAnswer(room_id, 1, playerId)).evidence.erased, true);
 });

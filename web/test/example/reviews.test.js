@@ -1,4 +1,4 @@
-// Runs the reviews and the rebound of examples/prize-show on a real cluster.
+// Runs the reviews, the rebound and the knock-out of examples/prize-show on a real cluster.
 import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
@@ -32,6 +32,10 @@ const ROOMS = {
   closed_approved: FLAGGED_ROOM,
   closed_rejected: { players: ['fast', 'slow'], questions: [{ body, banned: ['fast'] }] },
   rebound: { players: ['fast', 'slow'], questions: [{ body, rebound: true }, { body }] },
+  knock_out: {
+    players: ['fast', 'slow'],
+    questions: [{ body: { ...body, excluded_players: ['fast'] }, qualifier_count: 2 }, { body }],
+  },
 };
 
 test('pays a doubtful winner only after approval, and never a wrong buzzer', { timeout: 300_000 }, async (context) => {
@@ -84,8 +88,8 @@ test('pays a doubtful winner only after approval, and never a wrong buzzer', { t
   await waitUntil(() => listPendingReviews(join(cwd, 'state')).length === 4);
   const reviews = listPendingReviews(join(cwd, 'state'));
   for (const { room_id } of reviews) if (roomNames[room_id].startsWith('closed')) await host.closeRoom(room_id);
-  await waitUntil(() => readPayouts('heldPayouts').length + readPayouts('payouts').length >= 3);
-  assert.deepEqual(readPayouts('payouts'), ['rebound 2 slow']);
+  await waitUntil(() => readPayouts('heldPayouts').length + readPayouts('payouts').length >= 5);
+  assert.deepEqual(readPayouts('payouts'), ['knock_out 1 slow', 'knock_out 2 slow', 'rebound 2 slow']);
 
   backend.kill('SIGKILL');
   await once(backend, 'exit');
@@ -99,10 +103,12 @@ test('pays a doubtful winner only after approval, and never a wrong buzzer', { t
   assert.deepEqual(readPayouts('payouts'), [
     'approved 1 delayed',
     'closed_approved 1 delayed',
+    'knock_out 1 slow',
+    'knock_out 2 slow',
     'rebound 2 slow',
     'rejected 1 fast',
   ]);
-  assert.equal(runCommand(cwd, process.execPath, 'audit.js', 'state'), 'Verified 4 payouts');
+  assert.equal(runCommand(cwd, process.execPath, 'audit.js', 'state'), 'Verified 6 payouts');
 });
 
 test('a late answer or a restore makes a verified winner doubtful', async (context) => {
