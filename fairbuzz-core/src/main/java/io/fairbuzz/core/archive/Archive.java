@@ -64,8 +64,7 @@ public final class Archive {
         }
     }
 
-    private record IndexedResult(int position, PlayerResult result) {}
-
+    private final PageIndexCache pageIndexes = new PageIndexCache();
     private final KeyValueStore store;
     private final RoomStore rooms;
     private final RosterStore roster;
@@ -347,15 +346,7 @@ public final class Archive {
     }
 
     private @Nullable IndexedResult findInStoredPage(RulingHeader header, int page, String playerId) {
-        BinaryReader reader = openStoredPage(header, page);
-        int count = reader.readInt();
-        for (int offset = 0; offset < count; offset++) {
-            PlayerResult result = PlayerResult.read(reader);
-            if (result.playerId().equals(playerId)) {
-                return new IndexedResult(page * ResultPages.PAGE_SIZE + offset, result);
-            }
-        }
-        return null;
+        return pageIndexes.findResult(header.summary().digest(), page, readStoredPage(header, page), playerId);
     }
 
     private @Nullable ResultWriter findUnfinishedWriter(RulingHeader header) {
@@ -374,21 +365,25 @@ public final class Archive {
         if (writer != null) {
             return writer.getPage(page);
         }
-        return openStoredPage(header, page).readList(PlayerResult::read);
+        return new BinaryReader(readStoredPage(header, page)).readList(PlayerResult::read);
     }
 
-    private BinaryReader openStoredPage(RulingHeader header, int page) {
-        return requireValue(ArchiveKeys.createResultsKey(
+    private byte[] readStoredPage(RulingHeader header, int page) {
+        return requireBytes(ArchiveKeys.createResultsKey(
                 header.summary().roomId(), header.summary().question(), page));
     }
 
     private BinaryReader requireValue(byte[] key) {
+        return new BinaryReader(requireBytes(key));
+    }
+
+    private byte[] requireBytes(byte[] key) {
         byte[] bytes = store.get(key);
         if (bytes == null) {
             throw new MalformedDataException(
                     "the store lacks key=" + HexFormat.of().formatHex(key));
         }
-        return new BinaryReader(bytes);
+        return bytes;
     }
 
     private void finishWrites() {

@@ -22,6 +22,10 @@ public final class BinaryReader {
         this.offset = offset;
     }
 
+    public int getOffset() {
+        return offset;
+    }
+
     public boolean hasRemaining() {
         return offset < bytes.length;
     }
