@@ -140,8 +140,8 @@ final class PromptDelivery {
         long provedUntil = prober.controlPings.getAnsweredPingSentAt();
         PathClock clock = prober.clock.selectClock(sentEarliest);
         // A stall can end before a ping is overdue or just after, and so before any comparison with other connections.
-        boolean pathUnproved =
-                prober.clock.wasPathUnproved(submission.arrivedEarliest, !prober.isAnswered(prober.getLastPingId()));
+        boolean pathUnproved = prober.clock.wasPathUnproved(
+                sentEarliest, submission.arrivedEarliest, !prober.isAnswered(prober.getLastPingId()));
         return new AnswerTiming(
                 sole ? Math.max(0, submission.arrivedLatest - sentEarliest) : Durations.UNKNOWN,
                 Math.max(0, submission.arrivedEarliest - sentLatest),
