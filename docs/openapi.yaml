@@ -164,7 +164,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: getMedia
-      summary: Read the announced list
+      summary: Read the announced list, and how many players have loaded it
       responses:
         "200":
           description: The list, which is empty at revision 0.
@@ -814,9 +814,11 @@ components:
         urls: {$ref: "#/components/schemas/MediaUrls"}
     RoomMedia:
       type: object
-      required: [revision, urls]
+      required: [revision, urls, loaded_count, pending_count]
       properties:
         revision: {type: integer, description: Counts the changes of urls.}
+        loaded_count: {type: integer, description: Players whose clients report that they hold every file.}
+        pending_count: {type: integer, description: "The other players, except those who are away. A client of 0.2.0 never reports."}
         urls: {$ref: "#/components/schemas/MediaUrls"}
     BulkMediaRequest:
       type: object

@@ -7,8 +7,8 @@ import { listReviews } from './reviews.js';
 /** @import { ReviewQueue } from './reviews.js' */
 
 const POLL_INTERVAL_MS = 1000;
-/** The time that the last player to join gets to download the pictures. */
-const PRELOAD_MS = 10_000;
+/** One player whose download fails must not stop the show. */
+const PRELOAD_TIMEOUT_MS = 30_000;
 
 /**
  * `picture` is a path from the show's file. The other optional fields stand in for a moderator's decisions after the
@@ -126,7 +126,8 @@ async function announcePictures(host, roomId, plans) {
   const urls = plans.flatMap(({ body }) => Object(body.prompt).sealed_media?.url ?? []);
   if (urls.length === 0) return;
   await host.announceMedia(roomId, urls).catch(ignoreRestoredRoom);
-  await sleep(PRELOAD_MS);
+  const deadlineMs = performance.now() + PRELOAD_TIMEOUT_MS;
+  await waitUntil(async () => performance.now() > deadlineMs || (await host.getMedia(roomId)).pending_count === 0);
 }
 
 /**

@@ -175,7 +175,8 @@ export class HostClient {
   /**
    * @param {string} roomId
    * @param {CallOptions} [options]
-   * @returns {Promise<{revision: number, urls: string[]}>}
+   * @returns {Promise<{revision: number, urls: string[], loaded_count: number, pending_count: number}>} The counts are
+   *   of players who hold every file, and who do not yet.
    */
   async getMedia(roomId, options) {
     return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/media`, options);

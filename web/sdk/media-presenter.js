@@ -1,6 +1,7 @@
 import { MediaLoader } from './media-loader.js';
 import { checkSecureContext, unsealMedia } from './sealed-media.js';
-/** @import { MediaList, Prompt } from './messages.js' */
+/** @import { PreloadStatus } from './media-loader.js' */
+/** @import { Loaded, MediaList, Prompt } from './messages.js' */
 /** @import { SessionOptions } from './session.js' */
 
 /**
@@ -16,18 +17,26 @@ import { checkSecureContext, unsealMedia } from './sealed-media.js';
 /** Preloads a room's sealed media, and turns a prompt's file into a decoded image or a playing sound. */
 export class MediaPresenter {
   #emitEvent;
-  #loader = new MediaLoader((status) => this.#emitEvent('preload', status));
+  #sendMessage;
+  #loader = new MediaLoader((status) => this.#handleStatus(status));
   #revision = 0;
+  #loadedRevision = 0;
   /** @type {{question: number, isRuled?: boolean, objectUrl?: string, audio?: HTMLAudioElement}} */
   #current = { question: 0 };
 
-  /** @param {SessionOptions['emitEvent']} emitEvent */
-  constructor(emitEvent) {
+  /**
+   * @param {SessionOptions['emitEvent']} emitEvent
+   * @param {(message: Loaded) => void} sendMessage
+   */
+  constructor(emitEvent, sendMessage) {
+    this.#sendMessage = sendMessage;
     this.#emitEvent = emitEvent;
   }
 
   /** @param {MediaList} list */
   preloadFiles({ revision, urls }) {
+    // Each new connection repeats the list, and needs its own report.
+    if (revision === this.#loadedRevision) this.#sendMessage({ type: 'loaded', revision });
     if (revision <= this.#revision) return;
     this.#revision = revision;
     this.#loader.setAnnouncedUrls(urls);
@@ -60,6 +69,15 @@ export class MediaPresenter {
   stop() {
     this.#replaceCurrent(0);
     this.#loader.stop();
+  }
+
+  /** @param {PreloadStatus} status */
+  #handleStatus(status) {
+    if (status.pendingUrls.length === 0 && this.#loadedRevision < this.#revision) {
+      this.#loadedRevision = this.#revision;
+      this.#sendMessage({ type: 'loaded', revision: this.#revision });
+    }
+    this.#emitEvent('preload', status);
   }
 
   /** @param {number} question */

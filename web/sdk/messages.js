@@ -88,6 +88,7 @@
 /** @typedef {{type: 'displayed', question: number}} Displayed */
 /** @typedef {{type: 'answer', question: number, stamp: string, reaction_us: number, choice?: string}} Answer */
 /** @typedef {{type: 'pass', question: number}} Pass */
-/** @typedef {Join | Pong | Displayed | Answer | Pass} ClientMessage */
+/** @typedef {{type: 'loaded', revision: number}} Loaded */
+/** @typedef {Join | Pong | Displayed | Answer | Pass | Loaded} ClientMessage */
 
 export {};

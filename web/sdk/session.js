@@ -65,7 +65,7 @@ export class Session {
   /** @param {SessionOptions} options */
   constructor({ endpoints, standby, getToken, emitEvent }) {
     this.#emitEvent = emitEvent;
-    this.#media = new MediaPresenter(emitEvent);
+    this.#media = new MediaPresenter(emitEvent, (message) => this.#pool.send(message));
     this.#pool = new ConnectionPool(
       endpoints,
       standby,

@@ -4,6 +4,7 @@ import { unsealMedia } from '../../sdk/sealed-media.js';
 import { addAction, showError } from '../console/actions.js';
 import { loadTabValue, saveTabValue } from '../console/tab-state.js';
 import { createElement, getElement, setText } from '../shared/dom.js';
+import { formatCount } from '../shared/format.js';
 /** @import { RoomContext } from './room-view.js' */
 
 /** @typedef {{fileName?: string, key?: string, url?: string}} MediaDraft `url` is set once the file is announced. */
@@ -44,6 +45,14 @@ export class MediaForm {
     const { url, key } = this.#draft;
     if (key && !url) throw new Error('Send the picture or sound to the players first, or remove it.');
     return url && key ? { url, key } : undefined;
+  }
+
+  /** Returns a warning if a player still lacks the next question's file. */
+  async listWarnings() {
+    const { client, roomId } = this.#context;
+    const pendingCount = this.#draft.url ? (await client.getMedia(roomId)).pending_count : 0;
+    const players = formatCount(pendingCount, 'player');
+    return pendingCount > 0 ? [`The picture or sound is still loading for ${players}, who would lose time.`] : [];
   }
 
   /** @param {unknown} prompt An opened prompt. Its key is now public, so its file is not used again. */
@@ -100,6 +109,6 @@ export class MediaForm {
 
 /** @param {MediaDraft} draft */
 function describeDraft({ fileName, url }) {
-  if (url) return 'Sent to the players, and part of the next question. Give slow connections 20 s before you open it.';
+  if (url) return 'Sent to the players, and part of the next question.';
   return fileName ? `Upload the sealed file ${fileName} to your web server or CDN, and keep its name.` : '';
 }

@@ -61,7 +61,7 @@ export class QuestionForm {
     const body = createQuestionBody(draft);
     Object.assign(body.prompt, { sealed_media: this.#mediaForm.getReference() });
     const question = this.#opener.nextQuestion;
-    const warnings = listWarnings(body, this.#connectedPlayerCount);
+    const warnings = [...listWarnings(body, this.#connectedPlayerCount), ...(await this.#mediaForm.listWarnings())];
     if (warnings.length > 0 && !(await showDialog('Open this question?', warnings, { label: 'Open anyway' }))) return;
     this.#openButton.disabled = true;
     try {

@@ -23,12 +23,8 @@ test.afterEach(({ cluster }) => {
   return cluster.restartKilledNodes();
 });
 
-/**
- * @param {PlayerPage} player
- * @param {number} revision
- */
-async function waitForPreload({ page, receivedMessages }, revision = 1) {
-  await expect.poll(() => receivedMessages.some((message) => message.revision === revision)).toBe(true);
+/** @param {PlayerPage} player */
+async function waitForPreload({ page }) {
   await expect(page.locator('#preload-status')).toHaveText('Pictures and sounds are ready.');
 }
 
@@ -62,6 +58,7 @@ for (const kind of ['picture', 'sound']) {
     link.oneWayDelayMs = cdn.link.oneWayDelayMs = 450;
     const slow = await joinPlayer('slow', link.origin);
     await waitForPreload(slow);
+    await expect.poll(() => room.callApi('GET', 'media')).toMatchObject({ loaded_count: 2, pending_count: 0 });
     for (const player of [fast, slow]) await player.prompt.click(); // Permits autoplay.
     await sleep(4000); // The server credits a new connection's round trip after 3 s.
     expect(JSON.stringify(slow.receivedMessages)).not.toContain(sealed_media.key);
@@ -104,6 +101,7 @@ test('a player whose download is incomplete is timed from the prompt, and not re
   const ada = await joinPlayer('ada');
   await room.callApi('PUT', 'media', { urls: [sealed_media.url] });
   await expect(ada.page.locator('#preload-status')).toContainText('could not be loaded');
+  expect(await room.callApi('GET', 'media')).toMatchObject({ loaded_count: 0, pending_count: 1 });
   await room.openQuestion({ prompt: { sealed_media } });
   await expect(ada.page.locator('#media')).toContainText('still loading');
   await expect(ada.prompt).toBeHidden();
@@ -162,7 +160,7 @@ test('an announcement survives a killed primary, and reaches a reload and a spec
   const ada = await joinPlayer('ada', survivor.http_url);
   cluster.nodes.filter((node) => node.node_id === primary).forEach((node) => cluster.killNode(node));
 
-  expect(await client.getMedia(room.roomId)).toEqual({ revision: 1, urls: [sealed_media.url] });
+  expect(await client.getMedia(room.roomId)).toMatchObject({ revision: 1, urls: [sealed_media.url] });
   await ada.reloadPage();
   const [{ token }] = await client.createTokens(room.roomId, ['screen'], { role: 'spectator' });
   const screen = await openPhone(`${survivor.http_url}/play#token=${token}`);
@@ -202,7 +200,13 @@ test('the host page seals, checks and announces a picture', async ({ page, host,
   await waitForPreload(ada);
   await expect(host.summary).toContainText('1 player connected');
   await checkLayout(page, 'host-picture');
+
+  cdn.filesByUrl.clear();
+  await ada.reloadPage();
   await host.clickButton('Open question');
+  await expect(host.dialog).toContainText('still loading for 1 player');
+  cdn.publishFile({ fileName, bytes, key: '' });
+  await host.clickButton('Open anyway');
   await expectPicture(ada);
   await expect(page.getByAltText('Preview')).toHaveCount(0);
 });
@@ -219,6 +223,7 @@ test('the example backend plays its picture round', async ({ cluster, openPhone 
   /** @type {import('../../../examples/prize-show/rooms.js').Show} */
   const show = JSON.parse(readFileSync(join(cwd, 'show.json'), 'utf8'));
   show.rooms = [{ players: ['ana'], questions: show.rooms[0].questions.filter((plan) => plan.picture) }];
+  for (const { body } of show.rooms[0].questions) Object.assign(body, { answer_window_ms: 60_000, min_reaction_ms: 0 });
   const reservation = createServer();
   show.cdn_port = await listenOnFreePort(reservation);
   await once(reservation.close(), 'close');

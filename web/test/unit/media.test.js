@@ -109,9 +109,12 @@ test('downloads in order, retries a stall, and follows only newer lists', async 
   );
   requests[2].respond(IMAGE.bytes);
   assert.deepEqual((await waitForEvent(player, 'preload')).pendingUrls, [SECOND_URL]);
+  assert.deepEqual(socket.getSent('loaded'), []);
   socket.deliver({ type: 'media', revision: 3, urls: [FIRST_URL] });
   assert.equal(requests[1].signal?.aborted, true);
   assert.equal(requests.length, 3);
+  socket.deliver({ type: 'media', revision: 3, urls: [FIRST_URL] });
+  assert.deepEqual(socket.getSent('loaded'), Array(2).fill({ type: 'loaded', revision: 3 }));
 });
 
 for (const [expectedError, body] of Object.entries({

@@ -8,22 +8,26 @@ import io.fairbuzz.client.player.PlayerClient;
 import io.fairbuzz.client.player.PlayerListener;
 import io.fairbuzz.client.player.PlayerSession;
 import io.fairbuzz.protocol.host.AnswerPage;
+import io.fairbuzz.protocol.host.BulkMediaResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.PlayerAnswer;
 import io.fairbuzz.protocol.host.PlayerGrant;
 import io.fairbuzz.protocol.host.PlayerState;
 import io.fairbuzz.protocol.host.QuestionState;
+import io.fairbuzz.protocol.host.RoomMedia;
 import io.fairbuzz.protocol.host.RoomPage;
 import io.fairbuzz.protocol.host.RoomRequest;
 import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.host.TokenRequest;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -105,6 +109,29 @@ class JavaClientsIT extends QuizFixture {
         assertThat(names).containsOnlyOnce("final");
     }
 
+    @Test
+    void announcesMediaToManyRoomsAndCountsThePlayersWhoLoadedIt() throws Exception {
+        List<String> roomIds = new ArrayList<>(List.of("unknown"));
+        Stream.generate(() -> host.createRoom(RoomSettings.DEFAULT))
+                .limit(1000)
+                .toList()
+                .forEach(room -> roomIds.add(room.join()));
+        roomIds.add(roomId);
+        List<String> urls = Collections.nCopies(16, "https://cdn.example/" + "a".repeat(980));
+        assertThat(host.announceMediaToRooms(roomIds, urls).get())
+                .map(BulkMediaResponse.Failure::roomId)
+                .containsExactly("unknown");
+        assertThat(host.getMedia(roomIds.get(1)).get()).isEqualTo(new RoomMedia(1, urls, 0, 0));
+
+        BlockingQueue<String> ana = seatPlayer("ana", TokenRequest.PLAYER, 1000);
+        expectEvent("media " + urls, List.of(ana));
+        while (host.getMedia(roomId).get().loadedCount() == 0) {
+            Thread.sleep(20);
+        }
+        host.announceMedia(roomId, List.of()).get();
+        expectEvent("media []", List.of(ana));
+    }
+
     private static void expectEvent(String expectedEvent, List<BlockingQueue<String>> queues)
             throws InterruptedException {
         for (BlockingQueue<String> queue : queues) {
@@ -123,6 +150,12 @@ class JavaClientsIT extends QuizFixture {
             @Override
             public void onWelcome(PlayerSession session, ServerMessage.Welcome welcome) {
                 firstWelcome.complete(welcome);
+            }
+
+            @Override
+            public void onMedia(PlayerSession session, ServerMessage.MediaList media) {
+                session.reportMediaLoaded(media.revision());
+                events.add("media " + media.urls());
             }
 
             @Override

@@ -30,8 +30,8 @@ public interface PlayerListener {
     /** The prompt and choice of a question that this session has not seen, before its replayed prompt or ruling. */
     default void onRecap(ServerMessage.Recap recap) {}
 
-    /** The sealed files to download now, for {@link io.fairbuzz.protocol.media.SealedMedia#unsealMedia}. Called once for each list. */
-    default void onMedia(ServerMessage.MediaList media) {}
+    /** The sealed files to download now, for {@link io.fairbuzz.protocol.media.SealedMedia#unsealMedia}. Then call {@link PlayerSession#reportMediaLoaded}. */
+    default void onMedia(PlayerSession session, ServerMessage.MediaList media) {}
 
     default void onFrameError(ServerMessage.FrameError error) {}
 

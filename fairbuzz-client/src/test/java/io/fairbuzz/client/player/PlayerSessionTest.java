@@ -63,14 +63,22 @@ class PlayerSessionTest implements PlayerListener {
     }
 
     @Test
-    void reportsOnlyNewerMediaLists() {
+    void followsOnlyNewerMediaListsAndRepeatsItsReport() {
         var current = new ServerMessage.MediaList(2, List.of("b"));
         List.of(current, current, new ServerMessage.MediaList(1, List.of("a"))).forEach(first.listener::onMessage);
         assertThat(events).filteredOn(ServerMessage.MediaList.class::isInstance).containsExactly(current);
+
+        session.reportMediaLoaded(1);
+        session.reportMediaLoaded(2);
+        first.listener.onMessage(current);
+        assertThat(first.sentMessages)
+                .filteredOn(ClientMessage.Loaded.class::isInstance)
+                .hasSize(2)
+                .containsOnly(new ClientMessage.Loaded(2));
     }
 
     @Override
-    public void onMedia(ServerMessage.MediaList media) {
+    public void onMedia(PlayerSession session, ServerMessage.MediaList media) {
         events.add(media);
     }
 

@@ -51,6 +51,7 @@ public final class HostQueries {
                     HostRequest.ClaimRoomId _,
                     HostRequest.OpenQuestions _,
                     HostRequest.AnnounceMedia _,
+                    HostRequest.GetMedia _,
                     HostRequest.Judge _,
                     HostRequest.SetBan _,
                     HostRequest.GetFencingToken _,
@@ -70,7 +71,6 @@ public final class HostQueries {
                     HostRequest.ListPlayers _,
                     HostRequest.ListQuestions _,
                     HostRequest.GetQuestion _,
-                    HostRequest.GetMedia _,
                     HostRequest.ListAnswers _,
                     HostRequest.CreateCheckpoint _,
                     HostRequest.ExportCheckpoint _,
@@ -104,11 +104,6 @@ public final class HostQueries {
                 new QueryStep.Done(readAnswer(read.roomId(), read.question(), read.playerId()));
             case HostRequest.GetFeed read -> readFeed(read);
             case HostRequest.GetQuestion read -> withRoom(read.roomId(), room -> readQuestion(room, read.question()));
-            case HostRequest.GetMedia read ->
-                withRoom(
-                        read.roomId(),
-                        room -> new QueryStep.Done(
-                                new HostReply.Media(archive.getRooms().readMedia(room.getId()))));
             case HostRequest.ListRooms list -> lists.listRooms(list);
             case HostRequest.ListPlayers list -> withRoom(list.roomId(), room -> lists.listPlayers(room, list));
             case HostRequest.ListQuestions list ->

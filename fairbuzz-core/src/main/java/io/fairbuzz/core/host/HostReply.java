@@ -292,10 +292,13 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
-    record Media(MediaAnnouncement announcement) implements HostReply {
+    record Media(MediaAnnouncement announcement, MediaProgress progress) implements HostReply {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(70).writeValue(announcement);
+            writer.writeByte(70)
+                    .writeValue(announcement)
+                    .writeNumber(progress.loadedCount())
+                    .writeNumber(progress.pendingCount());
         }
     }
 
@@ -341,7 +344,7 @@ public sealed interface HostReply extends Encodable {
             case 51 -> new RestoreState(RestoreProgress.read(reader), reader.readBoolean());
             case 52 -> new FoundClaim(reader.readOptional(RoomClaim::read));
             case 53 -> new CursorNotInBackup(reader.readLong());
-            case 70 -> new Media(MediaAnnouncement.read(reader));
+            case 70 -> new Media(MediaAnnouncement.read(reader), new MediaProgress(reader.readInt(), reader.readInt()));
             default -> throw reader.createTagError(HostReply.class);
         };
     }

@@ -26,6 +26,8 @@ public interface PrimaryControl {
     /** Sends the committed media announcement to the room's connections. */
     void announceMedia(String roomId);
 
+    MediaProgress getMediaProgress(String roomId);
+
     /** Sends the outcome of a ruled question that has judgements to the room's connections. */
     void announceOutcome(String roomId, int question);
 }

@@ -44,7 +44,8 @@ public final class RestoreGate {
 
     private static HostReply.@Nullable Reason findCommandRefusal(ShardState state, HostRequest request) {
         return switch (request) {
-            case HostRequest.CloseRoom _, HostRequest.DeleteRoom _, HostRequest.ErasePlayer _ -> null;
+            case HostRequest.CloseRoom _, HostRequest.DeleteRoom _, HostRequest.GetMedia _, HostRequest.ErasePlayer _ ->
+                null;
             case HostRequest.Judge judge -> requireInBackup(state, judge.roomId(), judge.question());
             // The retry of a creation, which has no effect.
             case HostRequest.CreateRoom create -> requireInBackup(state, create.roomId(), 0);

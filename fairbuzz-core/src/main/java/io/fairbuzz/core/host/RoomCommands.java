@@ -99,6 +99,8 @@ public final class RoomCommands {
                         () -> primary.removePlayer(remove.roomId(), remove.playerId(), false));
             case HostRequest.ErasePlayer erase -> playerEraser.submitRequest(erase, reply);
             case HostRequest.AnnounceMedia media -> announceMedia(media, reply);
+            case HostRequest.GetMedia read ->
+                primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> reply.accept(readMedia(read.roomId())));
             case HostRequest.CloseRoom close -> closeRoom(close.roomId(), false, reply);
             case HostRequest.DeleteRoom delete -> closeRoom(delete.roomId(), true, reply);
             default -> throw new IllegalArgumentException("not a room command: " + request);
@@ -174,6 +176,12 @@ public final class RoomCommands {
                 }
             });
         }
+    }
+
+    private HostReply readMedia(String roomId) {
+        return state.findRoom(roomId) == null
+                ? explainRejection(roomId)
+                : new HostReply.Media(archive.getRooms().readMedia(roomId), primary.getMediaProgress(roomId));
     }
 
     private HostReply finishJudgement(HostRequest.Judge request, boolean effective) {

@@ -26,6 +26,9 @@ final class Attachment extends ConnectionState {
 
     boolean tokenExpired;
 
+    /** The revision of the last media announcement whose files the client has, or 0. */
+    int loadedMediaRevision;
+
     Attachment(GatewayStream stream, GatewayMessage.Join join) {
         super(join.away());
         this.stream = stream;

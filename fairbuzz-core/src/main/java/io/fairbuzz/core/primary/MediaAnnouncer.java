@@ -1,6 +1,7 @@
 package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.archive.RoomStore;
+import io.fairbuzz.core.host.MediaProgress;
 import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.core.stream.PrimaryMessage;
 import io.fairbuzz.core.timing.TimerQueue;
@@ -47,6 +48,24 @@ final class MediaAnnouncer {
             recipients.clear();
             roster.listMembers().forEach(member -> member.getAttachments().forEach(this::addRecipient));
         }
+    }
+
+    MediaProgress computeProgress() {
+        int loadedCount = 0;
+        int presentCount = 0;
+        for (Player member : roster.listMembers()) {
+            if (!member.spectator && !member.away) {
+                presentCount++;
+                loadedCount += hasLoaded(member, getAnnouncement()) ? 1 : 0;
+            }
+        }
+        return new MediaProgress(loadedCount, presentCount - loadedCount);
+    }
+
+    private static boolean hasLoaded(Player player, MediaAnnouncement announcement) {
+        return announcement.urls().isEmpty()
+                || player.getAttachments().stream()
+                        .anyMatch(attachment -> attachment.loadedMediaRevision == announcement.revision());
     }
 
     private MediaAnnouncement getAnnouncement() {

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.primary;
 
+import io.fairbuzz.core.host.MediaProgress;
 import io.fairbuzz.core.host.PrimaryControl;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.model.DisconnectReason;
@@ -50,6 +51,12 @@ record RoomControl(RoomTable rooms, CommitPipeline pipeline) implements PrimaryC
     @Override
     public void announceMedia(String roomId) {
         withActiveRoom(roomId, PrimaryRoom::announceMedia);
+    }
+
+    @Override
+    public MediaProgress getMediaProgress(String roomId) {
+        PrimaryRoom room = rooms.findRoom(roomId);
+        return room == null ? MediaProgress.NO_PLAYERS : room.getMediaProgress();
     }
 
     private void withActiveRoom(String roomId, Consumer<PrimaryRoom> action) {

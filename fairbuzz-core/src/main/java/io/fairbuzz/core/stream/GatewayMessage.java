@@ -148,6 +148,14 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** Answers a {@link PrimaryMessage.Media}, so it needs no check of the protocol version. */
+    record ReportMediaLoaded(int handle, int revision) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(70).writeNumber(handle).writeNumber(revision);
+        }
+    }
+
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> Join.read(reader, Durations.UNKNOWN, RemoteReading.NONE);
@@ -162,6 +170,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 21 -> new ReportPlannedClose(reader.readInt(), reader.readLong(), reader.readBoolean());
             case 25 -> Join.read(reader, reader.readLong(), reader.readLong());
             case 30 -> SubmitAnswer.read(reader, true);
+            case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());
             default -> throw reader.createTagError(GatewayMessage.class);
         };
     }

@@ -266,6 +266,11 @@ class RoomCommandsTest implements PrimaryControl {
     public void announceMedia(String roomId) {}
 
     @Override
+    public MediaProgress getMediaProgress(String roomId) {
+        return MediaProgress.NO_PLAYERS;
+    }
+
+    @Override
     public void announceOutcome(String roomId, int question) {}
 
     /** Player {@code index} reacts in {@code index} ms, with a round trip 200 ms longer. */

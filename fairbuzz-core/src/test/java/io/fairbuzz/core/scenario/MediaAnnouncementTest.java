@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.MediaProgress;
 import io.fairbuzz.core.model.MediaAnnouncement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,8 +63,8 @@ class MediaAnnouncementTest {
         assertThat(shard.submitRequest(new HostRequest.Fenced(
                         issued.token(), new HostRequest.AnnounceMedia(List.of(ROOM), List.of("old")))))
                 .isCompletedWithValue(new HostReply.FencingTokenStale());
-        assertThat(shard.runQuery(new HostRequest.GetMedia(ROOM)))
-                .isEqualTo(new HostReply.Media(new MediaAnnouncement(1, List.of("new"))));
+        assertThat(getMedia())
+                .isEqualTo(new HostReply.Media(new MediaAnnouncement(1, List.of("new")), new MediaProgress(0, 1)));
     }
 
     @Test
@@ -78,8 +79,34 @@ class MediaAnnouncementTest {
                 .isCompletedWithValue(new HostReply.Replies(List.of(
                         new HostReply.Failure(HostReply.Reason.ROOM_CLOSED),
                         new HostReply.Failure(HostReply.Reason.ROOM_NOT_FOUND))));
-        assertThat(shard.runQuery(new HostRequest.GetMedia(ROOM)))
-                .isEqualTo(new HostReply.Media(MediaAnnouncement.NONE));
+        assertThat(getMedia()).isEqualTo(new HostReply.Media(MediaAnnouncement.NONE, MediaProgress.NO_PLAYERS));
+    }
+
+    @Test
+    void countsReportsOfTheCurrentListAcrossAFailover() {
+        var bo = shard.joinPlayer(shard.gatewayB, "bo");
+        shard.joinSpectators(shard.gatewayB, 1);
+        announceMedia("a");
+        ana.session.onMediaLoaded(1);
+        bo.session.onMediaLoaded(2);
+        assertThat(getMedia().progress()).isEqualTo(new MediaProgress(1, 1));
+
+        shard.failOver();
+        bo.session.onMediaLoaded(1);
+        shard.advanceMillis(3000);
+        assertThat(getMedia().progress()).isEqualTo(new MediaProgress(2, 0));
+
+        shard.joinPlayer(shard.gatewayA, "bo", "reloaded");
+        assertThat(getMedia().progress()).isEqualTo(new MediaProgress(1, 1));
+        announceMedia("b");
+        assertThat(getMedia().progress()).isEqualTo(new MediaProgress(0, 2));
+    }
+
+    private HostReply.Media getMedia() {
+        shard.advanceMillis(200);
+        var reply = shard.submitRequest(new HostRequest.GetMedia(ROOM));
+        shard.advanceMillis(50);
+        return (HostReply.Media) reply.resultNow();
     }
 
     private CompletableFuture<HostReply> announceMedia(String... urls) {

@@ -146,6 +146,7 @@ final class PlayerRecorder implements LinkObserver {
         long dueAt = loop.getTimeMicros();
         recordStall(dueAt - delayMicros, delayMicros);
         switch (message) {
+            case ClientMessage.Loaded _ -> {}
             case ClientMessage.Displayed displayed -> {
                 displayedWriteLagMicros = RunClock.getTimeMicros() - dueAt;
                 RoundRecord record = player.getOrCreateRound(displayed.question());

@@ -18,4 +18,7 @@ public sealed interface ClientMessage {
             @Nullable String choice) implements ClientMessage {}
 
     record Pass(int question) implements ClientMessage {}
+
+    /** The client has every file of the {@link ServerMessage.MediaList} with {@code revision}. */
+    record Loaded(int revision) implements ClientMessage {}
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fairbuzz.protocol.player.ClientMessage.Answer;
 import io.fairbuzz.protocol.player.ClientMessage.Displayed;
 import io.fairbuzz.protocol.player.ClientMessage.Join;
+import io.fairbuzz.protocol.player.ClientMessage.Loaded;
 import io.fairbuzz.protocol.player.ClientMessage.Pass;
 import io.fairbuzz.protocol.player.ClientMessage.Pong;
 import io.fairbuzz.protocol.player.MessageFields.Field;
@@ -32,10 +33,12 @@ public final class ClientMessageCodec {
             case "displayed" -> new Displayed(fields.getInt(Field.QUESTION));
             case "pong" -> new Pong(fields.getLong(Field.ID, Long.MIN_VALUE, Long.MAX_VALUE));
             case "pass" -> new Pass(fields.getInt(Field.QUESTION));
+            case "loaded" -> new Loaded(fields.getInt(Field.REVISION));
             case "join" -> new Join(fields.getString(Field.TOKEN), getSessionId(fields));
             default ->
                 throw new MalformedMessageException(
-                        MalformedMessageException.UNKNOWN_TYPE, "type must be join, pong, displayed, answer or pass");
+                        MalformedMessageException.UNKNOWN_TYPE,
+                        "type must be join, pong, displayed, answer, pass or loaded");
         };
     }
 
@@ -56,6 +59,8 @@ public final class ClientMessageCodec {
             output.appendSyntax("{\"type\":\"displayed\",\"question\":").appendNumber(displayed.question());
         } else if (message instanceof Pass pass) {
             output.appendSyntax("{\"type\":\"pass\",\"question\":").appendNumber(pass.question());
+        } else if (message instanceof Loaded loaded) {
+            output.appendSyntax("{\"type\":\"loaded\",\"revision\":").appendNumber(loaded.revision());
         } else if (message instanceof Answer answer) {
             output.appendSyntax("{\"type\":\"answer\",\"question\":").appendNumber(answer.question());
             output.appendSyntax(",\"stamp\":").appendString(answer.stamp());

@@ -5,7 +5,6 @@ import static io.fairbuzz.server.api.RouteParameters.getRoomId;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.protocol.host.BulkMediaResponse;
 import io.fairbuzz.protocol.host.BulkMediaResponse.Failure;
@@ -51,9 +50,14 @@ final class MediaRoutes {
     private CompletableFuture<FullHttpResponse> getMedia(ApiRequest request) {
         String roomId = getRoomId(request);
         return shards.callRoom(roomId, new HostRequest.GetMedia(roomId)).thenApply(reply -> {
-            MediaAnnouncement announcement = ((HostReply.Media) reply).announcement();
+            HostReply.Media media = (HostReply.Media) reply;
             return Responses.createJson(
-                    HttpResponseStatus.OK, new RoomMedia(announcement.revision(), announcement.urls()));
+                    HttpResponseStatus.OK,
+                    new RoomMedia(
+                            media.announcement().revision(),
+                            media.announcement().urls(),
+                            media.progress().loadedCount(),
+                            media.progress().pendingCount()));
         });
     }
 

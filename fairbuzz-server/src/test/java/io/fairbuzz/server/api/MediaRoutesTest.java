@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.MediaProgress;
 import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.protocol.host.BulkMediaResponse;
 import io.fairbuzz.protocol.host.HostJson;
@@ -41,7 +42,8 @@ class MediaRoutesTest {
                                         ? new HostReply.Failure(HostReply.Reason.ROOM_CLOSED)
                                         : new HostReply.Created(false))
                                 .toList());
-                    case HostRequest.GetMedia _ -> new HostReply.Media(new MediaAnnouncement(3, URLS));
+                    case HostRequest.GetMedia _ ->
+                        new HostReply.Media(new MediaAnnouncement(3, URLS), new MediaProgress(2, 1));
                     default -> new HostReply.FencingTokenIssued(new FencingToken(1, 0));
                 });
     }
