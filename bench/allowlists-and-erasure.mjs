@@ -4,10 +4,14 @@
 // Usage: bench/allowlists-and-erasure.mjs CLUSTER_JSON
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { HostClient } from '../web/host-client/index.js';
 
 const WARM_UP_COUNT = 5;
 const SAMPLE_COUNT = 15;
+/** Keeps each player below the frame rate limit. */
+const QUESTION_INTERVAL_MS = 50;
+const CLOSE_POLICY_VIOLATION = 4004;
 
 const [manifestFile] = process.argv.slice(2);
 assert(manifestFile, 'usage: allowlists-and-erasure.mjs CLUSTER_JSON');
@@ -59,6 +63,7 @@ function joinRoom({ token, endpoints }) {
   const sendFrame = (/** @type {object} */ frame) => socket.send(JSON.stringify(frame));
   return new Promise((resolve, reject) => {
     socket.onerror = reject;
+    socket.onclose = ({ code, reason }) => assert(code !== CLOSE_POLICY_VIOLATION, reason);
     socket.onopen = () => sendFrame({ type: 'join', token, session_id: 'benchmark' });
     socket.onmessage = ({ data }) => {
       const { type, id, question, stamp } = JSON.parse(data);
@@ -79,6 +84,7 @@ async function measureErasure(questionCount, playerCount, listedCount) {
   for (let question = 1; question <= questionCount; question++) {
     await host.openQuestion(roomId, question, { prompt: '?', min_reaction_ms: 0, allowed_players: playerIds });
     await host.waitForRuling(roomId, question, { limit: 1 });
+    await sleep(QUESTION_INTERVAL_MS);
   }
   for (const socket of sockets) socket.close(1000);
   await measureCall(
