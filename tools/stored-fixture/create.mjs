@@ -95,6 +95,8 @@ async function playGame() {
       correct_choices: ['ä'],
       answer_window_ms: question === OPEN_QUESTION ? 120_000 : 1500,
       ...(question === 3 && { close_after: { answer_count: 1, trailing_ms: 10 }, excluded_players: ['refused'] }),
+      ...(question === 4 && { allowed_players: [...PLAYER_IDS, extraIds[0]] }),
+      ...(question === OPEN_QUESTION && { allowed_players: PLAYER_IDS }),
     });
     await Promise.all([
       fastest.sendAnswer(question, 120),
@@ -105,7 +107,7 @@ async function playGame() {
       question === 2
         ? late.sendAnswer(question, 110, { delayMs: 5500 })
         : question < OPEN_QUESTION && late.sendPass(question),
-      ...extraPlayers.map((player, index) => player.sendAnswer(question, 300 + index)),
+      ...extraPlayers.map((player, index) => player.sendAnswer(question, index === 0 ? 20 : 300 + index)),
     ]);
     if (question === OPEN_QUESTION) break;
     await callApi('GET', `${route}/ruling?wait_ms=30000`);
@@ -119,6 +121,10 @@ async function playGame() {
   await callApi('PUT', `${room}/questions/5/void`, reason);
   await callApi('PUT', `${room}/questions/${OPEN_QUESTION}/disqualifications/tied`, reason);
   await callApi('PUT', `${room}/bans/0-banned`, reason);
+  await callApi('PUT', `${room}/media`, { urls: ['https://cdn.example/a.bin'] });
+  // The first has a refused answer, and the last a ranked one.
+  for (const playerId of [extraIds[0], extraIds.at(-1)]) await callApi('POST', `${room}/players/${playerId}/erase`);
+  routes.push(`${room}/questions/1/answers?after=${EXTRA_PLAYER_COUNT}`);
   return [...routes, `${room}/questions/4`, `${room}/questions/5/outcome`, `${room}/players?limit=1`];
 }
 

@@ -74,6 +74,21 @@ class StoredFormatIT {
         }
     }
 
+    @Test
+    @Tag("slow")
+    void formatThreeKeepsMediaAndTheAllowlistOfAnOpenQuestion() throws Exception {
+        StoredFixture fixture = new StoredFixture("release-0.3.0");
+        fixture.extractCluster(directory);
+        try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1));
+                var client = StoredFixture.connectClient(cluster)) {
+            for (String roomId : fixture.listRoomIds()) {
+                assertThat(client.getMedia(roomId).get().urls()).containsExactly("https://cdn.example/a.bin");
+                assertThat(client.getQuestion(roomId, 6).get().body().allowedPlayers())
+                        .hasSize(6);
+            }
+        }
+    }
+
     /** The player who had not responded returns and passes. */
     private static Ruling finishQuestion(HostClient client, String roomId, int question) throws Exception {
         HttpClient httpClient = HttpClient.newHttpClient();
