@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Follows the steps of docs/operations.md. Node n3 has an issued certificate, and the others have {@code ca.key}. */
 @Tag("slow")
 class AuthorityRotationIT extends ClusterFixture {
-    private static final int ROUNDS_PER_STEP = 20;
+    private static final int ROUND_COUNT = 40;
 
     @Test
     void replacesTheAuthorityWhileGamesContinue() throws Exception {
@@ -31,9 +31,9 @@ class AuthorityRotationIT extends ClusterFixture {
                 .withNodeSettings(slot ->
                         slot.getNodeId().equals("n3") ? Map.of("peer.tls_dir", issuedDirectory.toString()) : Map.of()));
 
-        for (String step : List.of("add", "activate", "retire")) {
-            try (var load = BackgroundLoad.startLoad(
-                    cluster.getManifestFile(), ROUNDS_PER_STEP, "{\"rooms\": 6, \"players\": 60}")) {
+        try (var load =
+                BackgroundLoad.startLoad(cluster.getManifestFile(), ROUND_COUNT, "{\"rooms\": 6, \"players\": 60}")) {
+            for (String step : List.of("add", "activate", "retire")) {
                 assertCommandSucceeds("cluster", "authority", step, keysOption);
                 assertCommandSucceeds(issueArguments);
                 for (String nodeId : List.of("n1", "n2", "n3")) {
@@ -47,9 +47,9 @@ class AuthorityRotationIT extends ClusterFixture {
                             .content()
                             .contains(CertificateAuthority.load(keysDirectory).describeTrust());
                 }
-                load.assertStillPlaying();
-                load.assertPassed();
             }
+            load.assertStillPlaying();
+            load.assertPassed();
         }
 
         assertThat(keysDirectory.resolve("ca.crt")).content().doesNotContain(oldCertificate);

@@ -121,6 +121,9 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
     public void channelRead(ChannelHandlerContext context, Object message) throws MalformedMessageException {
         try {
             if (closed) {
+                if (message instanceof CloseWebSocketFrame) {
+                    context.close();
+                }
                 return;
             }
             if (message instanceof TextWebSocketFrame frame) {

@@ -2,6 +2,7 @@ package io.fairbuzz.client.player;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.client.player.PlayerClientTest.Transport;
 import io.fairbuzz.protocol.player.ServerMessage;
@@ -13,6 +14,7 @@ import java.net.InetAddress;
 import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -54,6 +56,7 @@ class WebSocketProtocolTest implements Connection.Listener {
     @AutoClose
     private AbstractPlayerClient client;
 
+    private Connection connection;
     private String upgradeHeaders;
 
     @BeforeEach
@@ -66,7 +69,7 @@ class WebSocketProtocolTest implements Connection.Listener {
                         .proxy(Proxy.NO_PROXY)
                         .readTimeout(Duration.ZERO)
                         .build());
-        client.execute(() ->
+        client.execute(() -> connection =
                 client.getConnector().openConnection("ws://127.0.0.1:" + listener.getLocalPort() + "/v1/play", this));
         socket = listener.accept();
         socket.setSoTimeout(SOCKET_TIMEOUT_MS);
@@ -92,6 +95,18 @@ class WebSocketProtocolTest implements Connection.Listener {
         assertThat(readTwoBytePayload(CLOSE_FRAME)).isEqualTo(expectedReplyCode);
         assertThat(events.take()).isEqualTo("close " + expectedReportedCode);
         socket.shutdownOutput();
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void keepsTheSocketOpenUntilTheServerAnswersItsCloseFrame() throws Exception {
+        completeHandshake();
+        client.execute(() -> connection.close(1000));
+        assertThat(readTwoBytePayload(CLOSE_FRAME)).isEqualTo(1000);
+        socket.setSoTimeout(100);
+        assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
+        socket.setSoTimeout(SOCKET_TIMEOUT_MS);
+        writeFrames("880203e8");
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
 
