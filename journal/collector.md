@@ -37,7 +37,7 @@ collections of up to 99 ms. `MetaspaceSize` now lies above the classes' size.
 
 ## Cost
 
-A node that is never quiet pauses whenever eden is full. Beside a room of 100,000, pauses reached 75 ms; see
-[large-rooms.md](large-rooms.md). `FAIRBUZZ_NODE_JAVA_OPTIONS=-XX:+UseZGC` restores ZGC for such a node.
+A node that is never quiet pauses whenever eden is full. Beside a room of 100,000, pauses take 8 to 25 ms, and up to 84 ms
+after its mass join. ZGC was no better there; see [large-rooms.md](large-rooms.md).
 
 A node's proportional set size was 423, 460 and 435 MiB, against 627, 319 and 438 with 0.2.0.

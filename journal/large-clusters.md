@@ -121,8 +121,7 @@ in ms; CPU is the median server's in the 2 s of a burst.
 
 Release 0.2.0 had 180 / 1,338 and a prompt lag of 2,900 with a million players. **The target of 500 ms is missed, by C
 too.** The hypervisor stole 570 ms of the median server's burst, and up to 1,870 ms; the node's threads waited four times as
-long as they ran. We did not try more servers. The p99 ruling wait rose from 2.4 s in round 1 to 6.7 s in round 5, which we
-did not trace.
+long as they ran. We did not try more servers. The p99 ruling wait rose from 2.4 s in round 1 to 6.7 s in round 5; see below.
 
 C has no figure on 32 servers. All three runs exceeded our timeout of 152 s, which also canceled the remaining repeats. In
 the one that we read, a single worker had not finished its rounds.
@@ -136,3 +135,32 @@ machines passed; [the manual](../docs/performance.md) has the figures.
 The same mesh took the partition proxies of 100 local nodes to the limit of 20,000 open files. They now run in child
 processes of at most about 10,000 sockets. With the nodes on 8 cores, that run then reached its full restart, which
 outlasted the remaining rounds, so its history was not checked.
+
+## The ruling wait with a million players
+
+Its p99 rose from 2.4 to 6.7 s over five rounds, so we suspected a feedback loop. We found none.
+
+| Round | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| A room's wait at p97, s | 1.3 | 1.1 | 1.2 | 1.2 | 1.2 |
+| At p99.9, s | 12.0 | 10.6 | 10.1 | 12.2 | 10.3 |
+| Rooms of 16,000 that were ruled after over 4.5 s | 75 | 61 | 84 | 120 | 107 |
+| Primaries of 128 with two such rooms | 13 | 8 | 13 | 16 | 18 |
+
+The waits form two groups, and the p99 lies in the gap between them. Of the 447 slow rooms, 440 had a vanished player. Their
+primaries' machines lost about 870 ms of a burst to the hypervisor, and the others 560 ms. The balancer was also moving
+players, so rooms may have spanned more nodes in later rounds; the outputs cannot show that.
+
+We reproduced it with one node and 7,812 players, for 8 rounds. The wait of the 8 slowest rooms of 125, in s:
+
+| Condition | Rounds 1 and 2 | Round 3 | Round 7 | Round 8 |
+|---|---|---|---|---|
+| The generator is stopped for 0.7 s in rounds 3 to 7 | 0.5 to 1.2 | 9.3 to 10.4 | 0.5 to 10.2 | 2.9 to 3.0 |
+| The node instead | 0.5 to 1.2 | 2.9 to 5.3 | 0.5 to 5.7 | 0.9 to 1.0 |
+
+Nothing accumulates. A stall outside the node is a mass silence, whose members keep their reconnect allowance, and a vanished
+player looks like one of them. That stall is also learned as link delay, up to `max_link_delay_ms`; the node's own pause is not.
+With three busy processes on the node's core and no stop, the p99 was 1.2 s.
+
+Not built: ending the allowance once nearly all members have resumed on their old connections. It would shorten these
+waits, but could refuse a player on a slow link whose retransmission is still due.

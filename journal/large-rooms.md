@@ -104,3 +104,41 @@ generator lag was 10 to 16 ms, just over the limit; the small rooms' was valid. 
 The whole run takes 15% less CPU, but the small rooms are slower, and each goal is met in only one run of three. G1 paused
 a node for up to 64 to 75 ms in each run, with 100 to 220 MB live; 0.2.0 used ZGC. That is the probable cause, but we did
 not measure the collector's effect by itself.
+
+## Why the small rooms had become slower
+
+The collector was the lesser cause. With ZGC, the same shard's median was still 16 to 20 ms, against 3 ms elsewhere. We
+matched each slow sample with the pause logs and the large room's phases, and found three causes:
+
+| Cause | Change | Its own measure, before and after |
+|---|---|---|
+| The room's seats set the commit interval to 30 ms | A room counts with at most 500 seats | Same shard p50: 18 and 4 ms |
+| G1 copied about 12 objects for each player of an open question | `PlayerSlots` has none; older answers are encoded | A replica's pauses after round 1: up to 138, and 23 ms except for one of 84 |
+| Small rooms' frames queued behind 6,250 rulings | The bulk write queue is back, with short slices | Other shards' samples over 15 ms during a fan-out: 38% and 1% |
+
+Three more changes relieve the primary's node, whose rulings were the last. It gets fewer connections, which cut its gateways'
+CPU time in a fan-out from about 200 to 125 ms. And both the storing of results and the store digest, each of which took 140 to
+190 ms beside some fan-outs, now wait. We did not measure these two by themselves.
+
+Service lag p99 in ms. Each series ran on its own 32-core VM; the variants of one series alternated.
+
+| Series | Variant | Large room | Same shard | Other shards |
+|---|---|---|---|---|
+| 1 | 0917430 | 287, 249 | 137, 101 | 53, 23 |
+| 1 | With ZGC | 250, 284 | 569, 42 | 26, 23 |
+| 1 | With a small young generation and an 8 ms pause goal | 266, 316 | 96, 83 | 17, 17 |
+| 2 | 0917430 | 285, 245 | 56, 112 | 34, 25 |
+| 2 | The table's three changes | 251, 187 | 76, 19 | 17, 14 |
+| 2 | The same with a 10 ms pause goal for mixed collections; not kept | 230, 230 | 37, 25 | 15, 14 |
+| 3 | All but the digest's delay | 205, 228, 227 | 53, 32, 25 | 17, 16, 14 |
+| 4 | 7e2de63 (0.2.0) | 221, 237, 216 | 76, 31, 39 | 15, 13, 15 |
+| 4 | **274993b: all changes** | 213, 196, 254 | 68, 17, 39 | 14, 17, 15 |
+
+All passed the history check, and the large room's generator lag was 9 to 22 ms. A fifth series is invalid: the hypervisor withheld
+660 to 1,940 s of CPU time in each run, and the large room had 517 to 1,116 ms. With 31,250 players in usual rooms on 8 nodes,
+series 3 took 173, 177 and 173 µs for each answer, against 175, 182 and 176 for 0917430.
+
+**The regression is gone, but each goal is still met in only one run of three.** The first ruling leaves 4 ms after the close.
+Then each server core is busy for about 125 ms, and the busiest generator core for 140 to 200 ms, so the large room needs more
+cores on both sides. The same shard's p99 is the fifth worst of 450 samples. The first collection after the mass join, which
+takes 30 to 76 ms, explains some of those; others coincided with no pause or fan-out, and we did not trace them.

@@ -56,3 +56,22 @@ Two changes followed: a player's stored result is decoded only up to the match, 
 The last row shows that the noise of a longest step equals these gains; that row's total CPU stayed at 1,300 ms. Afterward
 the maxima were 4.8 ms for the mass join, 1.0 for the opening, 9.7 for a snapshot and 19.4 for answers. In wall time, steps
 reached 70 to 100 ms, about the length of a G1 pause, and the snapshot after a ruling 124 (246) ms, which we did not trace.
+
+## First-touch page faults
+
+Printing each slow step's index showed peaks of 5 to 7 ms at regular intervals while the heap was growing, which fits one page
+fault for each 2 MB huge page. So a step should allocate little. A snapshot now shares a question's rows instead of copying them,
+and the digest's input grows in chunks. Longest step's CPU time in ms, median (maximum), one invocation each on a VM of its own:
+
+| Phase | Quiet host | Busy host | Busy host | Quiet host, `-Xms2g -XX:+AlwaysPreTouch` |
+|---|---|---|---|---|
+| Mass join | 2.5 (35.0) | 3.4 (3.9) | 3.6 (5.5) | 2.7 (3.3) |
+| Opening | 0.8 (1.5) | 1.2 (1.6) | 1.3 (1.7) | 0.7 (0.8) |
+| Answers | 3.1 (3.6) | 5.1 (17.5) | 5.7 (6.6) | 2.8 (2.9) |
+| Snapshot of an open question (4.5 before) | 0.8 (0.8) | 1.0 (7.4) | 0.8 (0.9) | 0.6 (0.7) |
+| Ruling | 3.6 (3.9) | 13.7 (17.2) | 5.2 (9.5) | 3.0 (3.8) |
+| New primary | 3.4 (3.5) | 5.2 (9.6) | 5.4 (16.4) | 3.5 (3.5) |
+| Replay | 3.9 (4.6) | 7.8 (15.3) | 7.5 (9.0) | 4.0 (4.1) |
+| Replay with a missed ruling | 6.2 (9.1) | 6.2 (11.6) | 7.8 (13.5) | 5.4 (6.6) |
+
+Single steps still exceed 10 ms, in varying phases. With a pre-touched heap none did, but that costs every node 2 GB.
