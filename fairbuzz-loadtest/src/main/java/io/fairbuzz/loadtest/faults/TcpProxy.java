@@ -86,6 +86,12 @@ public final class TcpProxy implements Closeable {
             while (!portReservation.isClosed()) {
                 try {
                     Socket socket = listener.accept();
+                    if (listener.isClosed()) {
+                        // The JDK defers the close until this thread wakes, and its accept() may then still succeed.
+                        socket.setSoLinger(true, 0);
+                        socket.close();
+                        continue;
+                    }
                     acceptedSockets.add(socket);
                     Thread.startVirtualThread(() -> serveConnection(socket));
                 } catch (SocketException listenerClosed) {
