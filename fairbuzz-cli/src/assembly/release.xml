@@ -21,6 +21,7 @@
         <include>scenarios/**</include>
         <include>web/host-client/*</include>
         <include>web/sdk/*</include>
+        <include>web/tsconfig.json</include>
         <include>workloads/**</include>
       </includes>
       <excludes>
