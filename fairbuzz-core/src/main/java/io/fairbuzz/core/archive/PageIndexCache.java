@@ -2,7 +2,7 @@ package io.fairbuzz.core.archive;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.model.PlayerResult;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +16,14 @@ final class PageIndexCache {
     private static final int CAPACITY = 256;
 
     /** A rewritten page has another key, so no write needs to invalidate an entry. */
-    private record Key(String rulingDigest, int page, int byteCount, long checksum) {}
+    private record Key(String rulingDigest, int page, int byteCount, int checksum) {}
 
     private final SequencedMap<Key, long[]> indexes = new LinkedHashMap<>();
 
     /** {@code bytes} is the stored value of {@code page}. */
     @Nullable
     IndexedResult findResult(String rulingDigest, int page, byte[] bytes, String playerId) {
-        long[] index = getIndex(new Key(rulingDigest, page, bytes.length, computeChecksum(bytes)), bytes);
+        long[] index = getIndex(new Key(rulingDigest, page, bytes.length, Arrays.hashCode(bytes)), bytes);
         for (int position = 0; position < index.length; position++) {
             if (index[position] >> Integer.SIZE == playerId.hashCode()) {
                 PlayerResult result = PlayerResult.read(new BinaryReader(bytes, (int) index[position]));
@@ -41,16 +41,6 @@ final class PageIndexCache {
             indexes.pollFirstEntry();
         }
         return index;
-    }
-
-    /** Reads 8 bytes at a time, because {@code Arrays.hashCode} costs half as much as decoding the page. */
-    private static long computeChecksum(byte[] bytes) {
-        long checksum = 0;
-        for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
-            long word = buffer.remaining() >= Long.BYTES ? buffer.getLong() : buffer.get();
-            checksum = Long.rotateLeft(checksum ^ word, 27) * 0x9E3779B97F4A7C15L;
-        }
-        return checksum;
     }
 
     /** Each element holds the hash of a player ID in its upper half, and the result's byte offset in its lower half. */
