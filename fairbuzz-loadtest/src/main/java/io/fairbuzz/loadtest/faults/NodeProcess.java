@@ -3,8 +3,10 @@ package io.fairbuzz.loadtest.faults;
 import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -18,11 +20,17 @@ import org.jspecify.annotations.Nullable;
 public final class NodeProcess {
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
 
+    /** In {@code /proc/PID/stat}, counted from the command name. */
+    private static final int NICE_FIELD_INDEX = 17;
+
     private final String nodeId;
     private final URI httpUrl;
     private final Path dataDirectory;
     private final List<String> manifestCommand;
     private final LongConsumer pidListener;
+
+    /** By how much the node's nice value exceeds this process's. A restart keeps it. */
+    private final int niceIncrement;
 
     private List<String> command;
     private @Nullable ProcessHandle process;
@@ -38,6 +46,18 @@ public final class NodeProcess {
         this.pidListener = pidListener;
         this.command = manifestCommand;
         this.process = ProcessHandle.of(manifestEntry.pid()).orElse(null);
+        this.niceIncrement = readNiceValue(manifestEntry.pid())
+                - readNiceValue(ProcessHandle.current().pid());
+    }
+
+    /** Returns 0 unless {@code pid} is a process on Linux. */
+    static int readNiceValue(long pid) {
+        try {
+            String status = Files.readString(Path.of("/proc", String.valueOf(pid), "stat"));
+            return Integer.parseInt(status.substring(status.lastIndexOf(')')).split(" ", -1)[NICE_FIELD_INDEX]);
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     public String getNodeId() {
@@ -132,7 +152,11 @@ public final class NodeProcess {
         if (--killCount > 0) {
             return;
         }
-        Process child = new ProcessBuilder(command)
+        List<String> arguments = new ArrayList<>(command);
+        if (niceIncrement > 0) {
+            arguments.addAll(0, List.of("nice", "-n", String.valueOf(niceIncrement)));
+        }
+        Process child = new ProcessBuilder(arguments)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogPath().toFile()))
                 .start();
