@@ -21,18 +21,27 @@ import java.util.function.Function;
 final class PlayerEraser {
     private static final int MAX_RESUMED_COUNT = 1_000;
 
+    /** A step can rewrite a list of several 100 KB. Faster writes outrun the store's flushes, which blocks the shard's thread. */
+    private static final int MAX_STEPS_PER_INTERVAL = 64;
+
+    private static final long INTERVAL_MICROS = 1_000_000;
+
     private final ShardState state;
     private final PlayerErasureStore erasures;
     private final PrimaryControl primary;
     private final Function<String, HostReply> explainMissingRoom;
 
-    /** The erasures in round-robin order. The first one's step is in flight. */
+    /** The erasures in round-robin order. The first one's step is in flight, or awaits the next interval. */
     private final Queue<HostRequest.ErasePlayer> queue = new ArrayDeque<>();
 
     /** Has exactly the elements of {@link #queue} as keys. */
     private final Map<HostRequest.ErasePlayer, List<Consumer<HostReply>>> pendingReplies = new HashMap<>();
 
     private int uncommittedStartCount;
+    private long intervalEndsAt = Long.MIN_VALUE;
+
+    /** Omits each erasure's last step, so that small rooms are not paced. At the limit, no step is in flight. */
+    private int intervalStepCount;
 
     PlayerEraser(ShardState state, PrimaryControl primary, Function<String, HostReply> explainMissingRoom) {
         this.state = state;
@@ -62,6 +71,17 @@ final class PlayerEraser {
     void resumeErasures() {
         for (PlayerErasure erasure : erasures.listErasures(MAX_RESUMED_COUNT)) {
             enqueueErasure(new HostRequest.ErasePlayer(erasure.roomId(), erasure.playerId()), List.of());
+        }
+    }
+
+    void runTimers(long now) {
+        if (now >= intervalEndsAt) {
+            boolean paused = intervalStepCount == MAX_STEPS_PER_INTERVAL;
+            intervalEndsAt = now + INTERVAL_MICROS;
+            intervalStepCount = 0;
+            if (paused) {
+                proposeStep();
+            }
         }
     }
 
@@ -98,8 +118,9 @@ final class PlayerEraser {
             queue.remove();
             if (continues) {
                 queue.add(request);
+                intervalStepCount++;
             }
-            if (!queue.isEmpty()) {
+            if (!queue.isEmpty() && intervalStepCount < MAX_STEPS_PER_INTERVAL) {
                 proposeStep();
             }
             if (!continues) {

@@ -109,6 +109,7 @@ public final class RoomCommands {
 
     /** Advances the retention clock and resumes erasures when that is due. A shard with neither logs nothing. */
     public void runTimers(long now) {
+        playerEraser.runTimers(now);
         if (now >= nextRetentionTickAt) {
             nextRetentionTickAt = now + RETENTION_TICK_MICROS;
             if (isInPhase(RestoreProgress.Phase.IMPORTING)) {

@@ -9,6 +9,7 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedPlayer;
 import io.fairbuzz.core.host.ListedQuestion;
 import io.fairbuzz.core.model.QuestionSettings;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +63,22 @@ class PlayerErasureTest {
         shard.advanceMillis(10_500);
 
         assertThat(listExclusions()).hasSize(200).containsOnly(List.of("kept"));
+    }
+
+    @Test
+    void rewritesOfLargeListsArePaced() {
+        List<String> excluded = Collections.nCopies(10_000, "erased");
+        for (int question = 1; question <= 130; question++) {
+            shard.openQuestion(question, new QuestionSettings("1", 1_000_000, 0, null, null, excluded, "00"));
+            shard.advanceMillis(30);
+        }
+        var reply = shard.submitRequest(new HostRequest.ErasePlayer(ROOM, "erased"));
+
+        shard.advanceMillis(900);
+        assertThat(reply).isNotDone();
+        shard.advanceMillis(1_500);
+        assertThat(reply).isCompletedWithValue(DONE);
+        assertThat(listExclusions()).containsOnly(List.of());
     }
 
     private List<List<String>> listExclusions() {
