@@ -33,6 +33,23 @@ class UnderReportingTest {
     final ShardFixture shard = new ShardFixture();
     final TestConnection honest = shard.joinPlayer(shard.gatewayB, "honest");
 
+    @ParameterizedTest
+    @CsvSource({"80, 3500, true", "400, 3500, false", "80, 6000, false"})
+    void spikesAfterAFastJoinNeedLongerToBecomeUsual(int joinMillis, int spikeMillis, boolean expectedFlagged) {
+        var script = new TestConnection(shard);
+        script.pongDelayMillis = 400;
+        shard.advanceMillis(joinMillis);
+        script.session = shard.gatewayA.core.joinPlayer(script, ShardFixture.ROOM, "script", "session-1");
+        shard.advanceMillis(spikeMillis);
+
+        shard.openQuestion(1, 1000);
+        shard.runAfter(200, () -> honest.sendAnswer(200));
+        shard.runAfter(550, () -> script.sendAnswer(150));
+        shard.advanceMillis(700);
+
+        assertThat(!honest.ruling.winner().flags().isEmpty()).isEqualTo(expectedFlagged);
+    }
+
     static Stream<Arguments> listCases() {
         return Stream.of(Strategy.values())
                 .flatMap(strategy -> Stream.of(505, 1200, 2500).map(millis -> Arguments.of(strategy, millis)));
