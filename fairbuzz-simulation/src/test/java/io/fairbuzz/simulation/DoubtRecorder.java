@@ -50,6 +50,7 @@ final class DoubtRecorder {
     }
 
     void recordRead(ClientMessage message) {
+        client.node.frameTimes.add(simulator.getTime());
         endSilence();
         if (message instanceof ClientMessage.Pong pong) {
             lastPongId = pong.id();
@@ -77,10 +78,11 @@ final class DoubtRecorder {
         boolean playerSilent = recorders.stream()
                 .anyMatch(recorder -> recorder.client.player == player && recorder.wasSilent(openedAt, judgedAt));
         ReceptionRecorder receptions = room.cluster.receptionsByShard.get(room.shard);
+        // A mass silence lasts until the node hears a client, even if its members have been closed.
         boolean massSilence = receptions.wasMassSilenceReported(openedAt, judgedAt)
                 && room.cluster.nodes.stream()
                         .anyMatch(node -> hadConnection(room, node, fromAt, judgedAt)
-                                && countSilentPlayers(node, fromAt, judgedAt) >= 2);
+                                && countSilentPlayers(node, node.frameTimes.floor(fromAt), judgedAt) >= 2);
         List<Long> closeTimes = recorders.stream()
                 .filter(recorder -> recorder.client.player.room.shard == room.shard && recorder.client.joinSent)
                 .map(recorder -> recorder.closedAt)

@@ -1,8 +1,11 @@
 package io.fairbuzz.simulation;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** A machine: what outlives its process. */
 final class Node {
@@ -12,6 +15,9 @@ final class Node {
 
     /** By the ID of the target node. */
     final Map<String, PeerChannel> peerChannels = new HashMap<>();
+
+    /** When the node read a frame of a client. */
+    final NavigableSet<Long> frameTimes = new TreeSet<>(List.of(Long.MIN_VALUE));
 
     /** The last process, which may have ended. */
     NodeProcess process;
