@@ -40,7 +40,7 @@ compacts deleted rooms.
 ## Measurements
 
 `bench/allowlists-and-erasure.mjs`, with three nodes and the client on three cores of a busy machine, and IDs of 36 bytes.
-The range is that of three runs' medians; the last row has one run.
+The range is that of three runs' medians; the last row has one run. The erasures were not yet [paced](#pacing).
 
 | Call | Median (ms) | Maximum (ms) |
 |---|---|---|
@@ -66,4 +66,19 @@ The tasks of a shard's thread, on a primary with RocksDB and instant commits:
 | Erasure from lists of 10,000, two in a step | 3 | 32 (99th percentile: 13) |
 | The same, one in a step | 1.5 | 14 and 159 in two runs (99th percentile: 5) |
 
-The cause of the 159 ms task was not established. That loop rewrites about 250 MB/s, so a RocksDB write stall is the likely one.
+## Pacing
+
+Bounding each step was not enough. The store's log showed 12 write stalls in the run with the 159 ms task, because lists were
+rewritten faster than memtables were flushed. A shard now takes at most 64 steps a second, apart from each erasure's last.
+Each column is one run of consecutive erasures, which share that budget.
+
+| | Unpaced | Paced |
+|---|---|---|
+| One primary, lists of 10,000: write stalls | 12 | 1 |
+| Its tasks: 99th percentile, maximum (ms) | 5, 159 | 2, 40 |
+| Three nodes on one shared disk: write stalls | 1 | 3 |
+| Erase from 100 questions with 10,000 listed players (ms) | 607 | 1,704 |
+| Erase from 1,000 questions of 20 answers (ms) | 140 | 987 |
+
+So pacing bounds the write rate, but the cluster showed no gain, and a slow flush can still stall a replica. In that last run,
+the longest step of 400 openings took 17 ms.
