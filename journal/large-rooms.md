@@ -142,3 +142,7 @@ series 3 took 173, 177 and 173 µs for each answer, against 175, 182 and 176 for
 Then each server core is busy for about 125 ms, and the busiest generator core for 140 to 200 ms, so the large room needs more
 cores on both sides. The same shard's p99 is the fifth worst of 450 samples. The first collection after the mass join, which
 takes 30 to 76 ms, explains some of those; others coincided with no pause or fan-out, and we did not trace them.
+
+One later run of 810a4b9 had 201, 23 and 16 ms; two of its five clusters of slow samples coincided with RocksDB's background
+threads. Another lost 304 s to the hypervisor, and had 328, 355 and 49 ms. There the same shard fell behind at the peak of the
+answers, while its own thread was nearly idle and the gateways ran the primary.
