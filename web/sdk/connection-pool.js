@@ -64,7 +64,7 @@ export class ConnectionPool {
   /** A single endpoint may be a load balancer, behind which only a new attempt reaches another node. */
   #singleEndpointTimeoutMs = ATTEMPT_TIMEOUT_MS;
   #lastHandshakeMs = 0;
-  /** False until a handshake has been measured. */
+  /** False until a handshake or a refusal has been measured. */
   #isFastLink = false;
   #staggerEndMs = 0;
   #nextDialAtMs = -Infinity;
@@ -261,6 +261,8 @@ export class ConnectionPool {
    */
   #handleClose(connection, code, reason) {
     if (!this.#connections.includes(connection)) return;
+    // A refusal takes one of a handshake's three round trips. The last handshake may have waited in a node's queue.
+    if (performance.now() - connection.dialedAtMs < SLOW_HANDSHAKE_MS / 3) this.#isFastLink = true;
     // The node of a healthy connection is usually the room's primary, where a player costs least.
     if (code !== CLOSE_CODE_TRY_NEXT_ENDPOINT && this.#listHealthyConnections().includes(connection)) {
       this.#endpoints.moveToFront(connection.endpoint);
