@@ -92,5 +92,14 @@ rejoin after a full restart is gone.
 ## Release 0.3.0 on overloaded cores
 
 200 random faults passed on 29ef853, with a p99 ruling wait of 21 to 24 s. Of three later runs, each on three overloaded cores and
-with a p99 of 27 to 46 s, **two failed**, and we traced neither. With seed 211 a slow player never got a prompt; with 212 an
+with a p99 of 27 to 46 s, **two failed**. With seed 211 a slow player never got a prompt; with 212 an
 understatement went unflagged.
+
+- **Seed 212.** The player had rejoined 3.4 s earlier, under a lag of 600 ms, and acknowledged the prompt within 30 ms. Only a usual
+  round trip of 80 ms or more explains the missing flag. `displayed` lowered that estimate only for a player with one connection, and
+  most have several after a restart. It now does for all, and a scenario with the run's figures fails without that.
+- **Seed 211.** The generator read its sockets 5.2 s late during the attempts of a 900 ms player, which then exceeded their 8 s. It now
+  counts a late read toward the setup's injected delay, and [lets started joins go first](large-failures.md).
+
+Both seeds then passed on three cores, and so did seeds 301 to 305 (f502431) and 401 to 405 (b63c8fd), with 400 faults. Those ran on three or four
+cores, partly beside builds, at p99 waits of 21 to 55 s.

@@ -57,3 +57,17 @@ control endpoint and are sized by their sockets, and nodes bound their advance c
 
 On 6df7e6b the run had no wrong winner and refused no eligible answer, but **still failed**, with two violations. An under-reporting player
 won unflagged in the round after the full restart, 153 ms slower than the runner-up. The generator's lag was 424 ms at p99.
+
+Three faults of the generator were behind these runs. The checker is unchanged.
+
+| Fault | Evidence | Change |
+|---|---|---|
+| It wrote `displayed` and pongs late, and the answer on time | From its code. An under-reporting player then equals a slower link | That player's answer gets the same lag |
+| One thread advanced 14,000 attempts evenly, so nearly all timed out | No ruling arrived in the 75 s after all nodes were back | Started joins go before new dials. With 22 nodes, the p99 wait fell from 82 to 47 s and 20 lost answers to 0, though the first run shared its cores |
+| A restarted node lost its nice value | Joins nearly stopped for 4 s while the nodes warmed up, and 6 eligible answers were lost | A restart keeps it |
+
+The run then **passed** once, on 712846f. The full restart took about 65 s on that machine. Its 3 million `reconnections` are dials:
+20,000 players try up to 8 endpoints every 1 to 2 s while no node listens.
+
+A node does not see a delay before its own port. If something there holds the players back for longer than the allowance, as this
+generator did, their answers are lost.

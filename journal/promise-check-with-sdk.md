@@ -54,5 +54,7 @@ Commit 6df7e6b, seed 4177: 200 players, and four TLS nodes with four power losse
 checks, two failed; nothing was paused.
 
 - **One of 4,047 honest answers was lost.** During a one-way partition, a mobile player was closed with 4002. All four new handshakes took
-  6 to 7 s, and the first join came 1.9 s after the ruling. We did not find what delayed them.
+  6 to 7 s, and the first join came 1.9 s after the ruling. The link's round trip was 1.8 s, which the room's
+  `min_allowance_ms` of 2,000 covers, but the reconnect allowance assumed 900 ms. It now grows with that setting, up to the 2 s at which a
+  client's attempt times out. The same seed and faults then passed all 47 checks, with the code of f883db0.
 - The checker expected a winner in the event of a question that was voided while open. It now requires that there is none.
