@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.PlayerErasure;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
@@ -65,7 +66,11 @@ public final class Judgements {
                         || !isParticipant(archive, room, question, playerId))) {
             return false;
         }
-        StoredJudgement judgement = new StoredJudgement(earlier.size() + 1, playerId, record.reason(), null);
+        // An unfinished erasure may have passed this question, and a repeated request does not visit it again.
+        boolean isBeingErased =
+                playerId != null && archive.getPlayerErasures().findErasure(room.getId(), playerId) != null;
+        String reason = isBeingErased ? PlayerErasure.ERASED_REASON : record.reason();
+        StoredJudgement judgement = new StoredJudgement(earlier.size() + 1, playerId, reason, null);
         RulingHeader header = archive.findRuling(room.getId(), question);
         if (header == null) {
             archive.putJudgement(room.getId(), question, judgement);

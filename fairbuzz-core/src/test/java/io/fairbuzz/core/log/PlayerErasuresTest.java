@@ -115,6 +115,23 @@ class PlayerErasuresTest {
     }
 
     @Test
+    void aRepeatedRequestErasesAReasonThatWasStoredBehindTheCursor() {
+        ShardState state = playQuestion(List.of("a", "b", "c", "d", "e"), 1);
+        String winnerId = readOutcome(state).getWinnerId();
+        applyRecord(
+                state, new LogRecord.OpenQuestion(ROOM, 2, state.getArchive().findStoredBody(ROOM, 1)));
+        erasePlayer(state, winnerId);
+        assertThat(applyRecord(state, new LogRecord.Judge(ROOM, 1, winnerId, "secret-reason")))
+                .isTrue();
+        ruleQuestion(state);
+
+        erasePlayer(state, winnerId);
+
+        assertThat(state.getArchive().getPlayerErasures().listErasures(1)).isEmpty();
+        assertThat(exportText(state)).doesNotContain("secret-reason");
+    }
+
+    @Test
     void anErasureDuringACompactionNeedsAnother() {
         ShardState state = playQuestion(List.of("a", "b"), 1);
         PlayerErasureStore erasures = state.getArchive().getPlayerErasures();
@@ -185,7 +202,7 @@ class PlayerErasuresTest {
     }
 
     private static void ruleQuestion(ShardState state) {
-        Question question = state.findOpenQuestion(ROOM, 1);
+        Question question = state.findRoom(ROOM).getOpenQuestion();
         var close =
                 new CloseEvidence(CloseEvidence.Reason.DEADLINE, 1, 1, 0, false, question.getCollectionLimitMicros());
         String digest = RankingBuilder.computeRanking(ROOM, question, close.reason(), Ranking.FORMAT)
@@ -195,7 +212,13 @@ class PlayerErasuresTest {
         applyRecord(
                 state,
                 new LogRecord.Ruling(
-                        ROOM, 1, question.getAnswerCount(), question.getCutoffMicros(), digest, close, Ranking.FORMAT));
+                        ROOM,
+                        question.getNumber(),
+                        question.getAnswerCount(),
+                        question.getCutoffMicros(),
+                        digest,
+                        close,
+                        Ranking.FORMAT));
     }
 
     private static void erasePlayer(ShardState state, String playerId) {
