@@ -50,6 +50,10 @@ final class ClusterStartCommand implements Callable<Integer> {
                     "--nodes " + count + " is less than the " + storedNodeCount + " nodes stored in " + directory);
         }
         if (restore != null) {
+            // --for-backup refuses an initialized directory, so a port conflict must not leave one.
+            if (basePort != LocalClusterOptions.ANY_FREE_PORTS) {
+                LocalCluster.requireFreePorts(basePort, count);
+            }
             LocalCluster.initializeDirectory(directory, count, restore.readSettings(), restore.readClientKeys());
         }
         LocalClusterOptions options =

@@ -57,7 +57,7 @@ public final class LocalCluster implements AutoCloseable {
             if (!cluster.directory.isInitialized()) {
                 initializeDirectory(options.directory(), options.nodeCount(), Map.of());
             }
-            cluster.requireFreePorts(options.nodeCount());
+            requireFreePorts(basePort, options.nodeCount());
             Files.deleteIfExists(cluster.getManifestFile());
             cluster.addNodes(options.nodeCount());
             return cluster;
@@ -216,7 +216,7 @@ public final class LocalCluster implements AutoCloseable {
         return settings;
     }
 
-    private void requireFreePorts(int nodeCount) throws IOException {
+    public static void requireFreePorts(int basePort, int nodeCount) throws IOException {
         for (int index = 0; index < nodeCount; index++) {
             NodeSlot slot = new NodeSlot(index, basePort);
             for (int port : List.of(slot.getClientPort(), slot.getPeerPort())) {
