@@ -21,9 +21,9 @@ export async function publishPictures(show, showDirectory, stateDirectory) {
   const statePath = join(stateDirectory, 'pictures.json');
   /** @type {Record<string, SealedPicture>} */
   const pictures = existsSync(statePath) ? JSON.parse(readFileSync(statePath, 'utf8')) : {};
-  for (const { picture = '', body } of plans) {
-    // Each show has its own keys, because an earlier show's are public.
-    const { fileName, key } = (pictures[`${show.id}:${picture}`] ??= await sealPicture(
+  for (const [index, { picture = '', body }] of plans.entries()) {
+    // Each use has its own key, because a prompt of an earlier question, room or show has made its key public.
+    const { fileName, key } = (pictures[`${show.id}:${index}:${picture}`] ??= await sealPicture(
       resolve(showDirectory, picture),
     ));
     const prompt = typeof body.prompt === 'string' ? { text: body.prompt } : Object(body.prompt);
