@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.QuestionSettings;
@@ -106,6 +108,30 @@ class AgeExchangeTest {
         restarted.ages.observeRecord(new LogRecord.MarkClock(1, 1_002_000_000), true, now);
         restarted.ages.observeRecord(new LogRecord.OpenQuestion(ROOM, 2, SETTINGS), true, now);
         assertThat(restarted.ages.getAge(ROOM, now).getMaxMicros(now)).isBetween(3_100_000L, 3_105_000L);
+    }
+
+    @Test
+    void relationToAnotherClockSurvivesASnapshotInstallation() {
+        ShardReplica replica = new ShardReplica(restarted, new ShardState(new Archive(new MemoryStore())), false);
+        replica.receivePacket(
+                "other",
+                0,
+                new GatewayPacket.AgeReport(2, restarted.readClock(), new GatewayPacket.ClockReading(1, 0), List.of()));
+
+        replica = replica.createSuccessor(new ShardState(new Archive(new MemoryStore())));
+        trueTime = 3_000_000;
+        List<LogRecord> records = List.of(
+                new LogRecord.CreateRoom(ROOM, new RoomSettings(1_000_000, 3_000_000)),
+                new LogRecord.MarkClock(1, 0),
+                new LogRecord.OpenQuestion(ROOM, 1, SETTINGS));
+        BinaryWriter entry = LogEntry.startEntry(1);
+        records.forEach(entry::writeValue);
+        replica.applyEntry(1, entry.toByteArray(), true);
+        replica.receivePacket("other", 0, new GatewayPacket.AgeQuery(3, 0));
+
+        assertThat(((GatewayPacket.AgeReport) restarted.sentPackets.remove()).ages())
+                .extracting(GatewayPacket.AgeBounds::maxMicros)
+                .containsExactly(3_000_000L);
     }
 
     @Test
