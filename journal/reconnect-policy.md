@@ -97,3 +97,18 @@ storage, a reload still waits 4 s.
 
 `GET /v1/play` was an alias of `/readyz`, which fails during the warm-up. After a restart, browsers therefore dialed up to 6 s
 late while their allowance ran. The route now reports the condition under which that allowance runs.
+
+## The price for slow links
+
+`workloads/slow_link_failover.json`, with three nodes and the generator on five cores of a busy Xeon. Each figure is one run's
+median of `ruling_wait_p50_ms` in round 2, over the 30 rooms that the killed node led in round 1.
+
+| Nodes and generator | Wait (s) |
+|---|---|
+| Release 0.2.0 | 4.09, 4.09, 4.10 |
+| 0f8d406 | 4.57, 4.60, 4.61 |
+| d614b1c | 4.60, 4.60, 4.61 |
+| 0f8d406 with `--standby slow_links` | 0.94, 1.47, 2.81 |
+
+So these rooms wait 0.5 s longer than in 0.2.0. That equals the gap between a slow client's dials of three endpoints, of which the
+dead one is first, but no experiment isolated this cause. The spread with a standby connection is unexplained.
