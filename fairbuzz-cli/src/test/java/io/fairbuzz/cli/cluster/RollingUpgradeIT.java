@@ -6,6 +6,7 @@ import io.fairbuzz.cli.Main;
 import io.fairbuzz.cli.launcher.JavaCommand;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
+import io.fairbuzz.client.host.HostResponse;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
@@ -102,9 +103,12 @@ class RollingUpgradeIT {
                     () -> admin.getStatus().protocolVersion() > PREVIOUS_PROTOCOL_VERSION,
                     "a higher protocol_version",
                     TIMEOUT);
+            for (int nodeIndex = 0; nodeIndex < manifest.nodes().size(); nodeIndex++) {
+                waitUntilAllowlistIsAccepted(host, nodeIndex);
+            }
+            long upgradedAt = System.currentTimeMillis() * 1000;
             // The checker expects a successor from past the cutoff, which only this version's rulings have. The
-            // moderator
-            // judges the earlier buzzer questions.
+            // moderator judges the earlier buzzer questions.
             try (var judgedLoad = BackgroundLoad.startLoad(manifestFile, 8, formatBuzzerWorkload(1))) {
                 Thread.sleep(UPGRADED_LOAD_DURATION);
                 moderator.waitForFurtherRooms(1);
@@ -114,8 +118,8 @@ class RollingUpgradeIT {
             }
 
             moderator.assertWritesAreStored(manifest.nodes().size());
-            ordinaryLoad.assertPassed();
-            buzzerLoad.assertPassed();
+            ordinaryLoad.assertPassedAcrossUpgrade(upgradedAt);
+            buzzerLoad.assertPassedAcrossUpgrade(upgradedAt);
             assertThat(processes).allMatch(Process::isAlive);
             assertThat(Main.createCommandLine().execute("status", "--cluster=" + manifestFile))
                     .isZero();
@@ -124,14 +128,24 @@ class RollingUpgradeIT {
 
     /** The node after {@code upgradedIndex} still runs the previous release. */
     private static void assertAllowlistIsRefused(HostClient host, int upgradedIndex) {
-        String path = "/v1/rooms/" + host.createRoom(RoomSettings.DEFAULT).join() + "/questions/1";
-        byte[] body = HostJson.encode(QuestionBody.of("?").withAllowedPlayers(List.of("a")));
-        assertThat(host.sendOnce(upgradedIndex, "PUT", path, body).join().body())
-                .asString()
-                .contains("upgrade_incomplete");
-        assertThat(host.sendOnce(upgradedIndex + 1, "PUT", path, body).join().body())
+        assertThat(openAllowlistQuestion(host, upgradedIndex).body()).asString().contains("upgrade_incomplete");
+        assertThat(openAllowlistQuestion(host, upgradedIndex + 1).body())
                 .asString()
                 .contains("allowed_players is not a known field");
+    }
+
+    /** A node accepts an allowlist once it writes the new protocol version. */
+    private static void waitUntilAllowlistIsAccepted(HostClient host, int nodeIndex) throws Exception {
+        Polling.waitUntil(
+                () -> openAllowlistQuestion(host, nodeIndex).status() == 201,
+                "an allowlist on nodeIndex=" + nodeIndex,
+                TIMEOUT);
+    }
+
+    private static HostResponse openAllowlistQuestion(HostClient host, int nodeIndex) {
+        String path = "/v1/rooms/" + host.createRoom(RoomSettings.DEFAULT).join() + "/questions/1";
+        byte[] body = HostJson.encode(QuestionBody.of("?").withAllowedPlayers(List.of("a")));
+        return host.sendOnce(nodeIndex, "PUT", path, body).join();
     }
 
     private static String formatBuzzerWorkload(double judgementShare) {
