@@ -108,7 +108,9 @@ median of `ruling_wait_p50_ms` in round 2, over the 30 rooms that the killed nod
 | Release 0.2.0 | 4.09, 4.09, 4.10 |
 | 0f8d406 | 4.57, 4.60, 4.61 |
 | d614b1c | 4.60, 4.60, 4.61 |
+| 0f8d406 with the Java client's `STAGGER_SPAN_MICROS` set to 0 | 4.05 |
 | 0f8d406 with `--standby slow_links` | 0.94, 1.47, 2.81 |
 
-So these rooms wait 0.5 s longer than in 0.2.0. That equals the gap between a slow client's dials of three endpoints, of which the
-dead one is first, but no experiment isolated this cause. The spread with a standby connection is unexplained.
+So these rooms wait 0.5 s longer than in 0.2.0, which is the gap between a slow client's dials of three endpoints. Dialing all at
+once removes it, but makes every reconnect open a connection to each endpoint; that was not measured in a mass reconnect.
+The spread with a standby connection is unexplained.
