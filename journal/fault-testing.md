@@ -101,5 +101,9 @@ understatement went unflagged.
 - **Seed 211.** The generator read its sockets 5.2 s late during the attempts of a 900 ms player, which then exceeded their 8 s. It now
   counts a late read toward the setup's injected delay, and [lets started joins go first](large-failures.md).
 
-Both seeds then passed on three cores, and so did seeds 301 to 305 (f502431) and 401 to 405 (b63c8fd), with 400 faults. Those ran on three or four
+Both seeds then passed on three cores, and so did seeds 301 to 305 (f502431) and 401 to 404 (b63c8fd), with 360 faults. Those ran on three or four
 cores, partly beside builds, at p99 waits of 21 to 55 s.
+
+**Seed 405 lost an eligible answer, and that is open.** From 789 ms after the opening, 30% of all connections stalled. One of those players was already
+overdue after a handoff, and their room ruled at its ordinary deadline of 1,750 ms, as did three others. So the node had not detected the mass silence
+after 950 ms. We suspect too few comparison pings: any other ping postpones them by 100 ms, and a busy gateway sends 1 instead of 24.

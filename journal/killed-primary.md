@@ -13,6 +13,9 @@ Each room counts with its median player, and each row is one run. Every history 
 | The same | 16 | 0.14 s | 1.4, 10.6 s | 1,063 ms |
 | That, and a cache of page offsets | 64 | 0.12 s | 0.8, 9.1 s | 81 ms |
 | The same | 64 | 0.14 s | 1.5, 10.8 s | 33 ms |
+| That, and a quick refusal marks a fast link | 64 | | 1.2, 11.0 s | 10 ms |
+| The same | 64 | | 1.1, 9.1 s | 30 ms |
+| The same | 64 | | 2.5, 13.9 s | 6 ms |
 
 The time to a new leader counts from the first lost connection in any log. The changes in one row were not measured separately.
 
@@ -42,6 +45,6 @@ offsets takes a lookup among 80 results from 10 to 4 µs. Most of the rest is th
 About 4 in 10 rooms have a player in a handoff, who needs 2 to 3 s to return. So the median room is among the slowest of the
 others, and waits until the new primary has handled all 3,900 joins beside its own burst. That node has no idle CPU time.
 
-In the last row its shard thread waited 1,032 ms for a core, against 350 ms in the row before, and the allowance ended 1.75 s later. We
+**Only one of the last three runs met all three targets.** In the row with 10.8 s, its shard thread waited 1,032 ms for a core, against 350 ms in the row before, and the allowance ended 1.75 s later. We
 attribute that to its pauses, each of which stops the clock for twice its length. About 350 players still dialed every endpoint,
-probably because a queued first handshake had made their link look slow. A quick refusal now marks a link as fast; no row has that change.
+probably because a queued first handshake had made their link look slow. A quick refusal now marks a link as fast, with no measurable gain.
