@@ -113,4 +113,6 @@ median of `ruling_wait_p50_ms` in round 2, over the 30 rooms that the killed nod
 
 So these rooms wait 0.5 s longer than in 0.2.0, which is the gap between a slow client's dials of three endpoints. Dialing all at
 once removes it, but makes every reconnect open a connection to each endpoint; that was not measured in a mass reconnect.
+A slow client now dials only its first two endpoints together, which gives the same gain and no further connection. A fast client
+whose first handshake was queued does that too, so a refusal no longer starts a third dial while its second is in flight.
 The spread with a standby connection is unexplained.

@@ -191,11 +191,12 @@ export class ConnectionPool {
   /** @param {string} endpoint */
   #dialEndpoint(endpoint) {
     const jitter = (1 + Math.random()) / 2;
+    // The first endpoint is often the failed one, and a slow link would learn that only after a round trip.
+    const dialsPair = this.#staggerEndMs === Infinity && this.#lastHandshakeMs >= SLOW_HANDSHAKE_MS;
+    const intervalMs = dialsPair ? 0 : STAGGER_SPAN_MS / Math.max(1, this.#endpoints.size - 1);
     this.#staggerEndMs = Math.min(this.#staggerEndMs, performance.now() + STAGGER_SPAN_MS);
     // On a fast link, one attempt usually succeeds within the span. More would load the replicas during their election.
-    this.#nextDialAtMs = this.#isFastLink
-      ? this.#staggerEndMs
-      : performance.now() + STAGGER_SPAN_MS / Math.max(1, this.#endpoints.size - 1);
+    this.#nextDialAtMs = this.#isFastLink ? this.#staggerEndMs : performance.now() + intervalMs;
     this.#nextStandbyAtMs = performance.now() + STANDBY_INTERVAL_MS * jitter;
     this.#endpoints.recordDial(endpoint, jitter);
     this.#clearPings();
@@ -280,7 +281,9 @@ export class ConnectionPool {
   }
 
   #handleLoss() {
-    this.#preferredUntilMs = this.#nextDialAtMs = -Infinity;
+    const hasFastAttempt = this.#isFastLink && this.#connections.some(({ isWelcomed }) => !isWelcomed);
+    this.#preferredUntilMs = -Infinity;
+    this.#nextDialAtMs = hasFastAttempt && this.#staggerEndMs !== Infinity ? this.#staggerEndMs : -Infinity;
     this.#applyPolicy();
   }
 
