@@ -164,3 +164,8 @@ With three busy processes on the node's core and no stop, the p99 was 1.2 s.
 
 Not built: ending the allowance once nearly all members have resumed on their old connections. It would shorten these
 waits, but could refuse a player on a slow link whose retransmission is still due.
+
+## Between the two densities
+
+One run of f883db0 with 125,000 players on 20 machines had a p99 service lag of 155 ms, beside 97 ms for C. At that density a million
+players need 160 machines. We did not run that size, and small clusters have fewer slow machines, so its p99 would be higher.

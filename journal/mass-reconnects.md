@@ -44,3 +44,16 @@ have to outlive a restart of all nodes, which weakens forward secrecy under TLS 
 - The joins take 10 s on saturated, cold nodes. The gateway threads get about 0.55 of the 2 cores.
 - A room with a player who departed during the outage then waits another 15.2 s: 7 s of backoff and the allowance. That hit
   56 of 250 rooms and delayed their next question. Those two constants alone exceed the target.
+
+## A killed machine among 64
+
+With TLS, killed 400 ms into round 2. Waits are in ms, by room; each run passed the history check.
+
+| Version | Its rooms: median | Worst | Growth of the other rooms' p99 |
+|---|---|---|---|
+| 4b25134 | 2,376 | 3,499, without a vanished player | 43 |
+| 2144bca | 833, 1,468 | 9,087, 10,827 | 81, 33 |
+| f883db0 | 1,239, 1,118, 2,524 | 10,997, 9,146, 13,894 | 10, 30, 6 |
+
+The targets are 1,200, 10,000 and 200. The new primary serves two shards and 3,900 joins on two cores, and its lag stops the
+allowance's clock. We inferred that from the second row, and did not trace the third.
