@@ -59,7 +59,8 @@ silence whose members were closed.
 | 21,000,000 | 40,000 | About 1b20bb6 | 0 | 0 |
 | 22,000,000 | 100,000 | 107f628 | 5: two early spikes, three omitted causes | 0 |
 | 24,000,000 | 100,000 | 52164fd | 1: the snapshot installation | 0 |
-| 25,000,000 | 100,000 | 76022ab with the change of 215f8d6 | RESULT |
+| 25,000,000 | 100,000 | 76022ab with the change of 215f8d6 | **0** | 0 |
+| 26,000,000 | 30,000 | 7f9a974 | 1: a skipped ruling frame | 0 |
 | 30,000,000 | 30,000 | 0917430 | 7 | 6 |
 | 31,000,000 | 60,000 | About d531106 | 1 | 1 |
 | 32,000,000 | 20,000, stopped | With the cutoff ping's change | 0 | 0 |
@@ -79,4 +80,6 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
   possible drift.
 - 36025636 and 36047602 had `unverified_round_trip` although one replica had not restarted. It had started 0.5 to 1.4 s before the
   opening, and had not applied it from the log.
+- In 26018944, a connection failed while two rulings were delayed between nodes, and the next join replayed only the later one, as
+  documented. The check took a delayed prompt for proof of a working path, so the change for 34054376 was too narrow.
 - 501881 did not fail on any of three earlier commits, and was not traced.

@@ -91,7 +91,7 @@ reload during an outage was refused once, 12,115 refusals in 4,000 seeds of node
 
 A reload counted as a first join, and so waited 4 s. Dropping the preference for all joins would triple a slow link's
 handshakes when a show starts. So only a known return drops it: the SDK looks for the stored seat of the token's player. Without
-storage, a reload still waits 4 s.
+storage, a reload still waited 4 s and lost answers, so now only a known first join keeps the preference ([rare-seeds.md](rare-seeds.md)).
 
 ## The probe followed readiness
 

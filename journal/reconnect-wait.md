@@ -81,3 +81,5 @@ Two further ranges of 100,000 seeds did not pass:
   replayed the connection, and the evidence omitted that disturbance, which it now reports. 9050033 is open.
 - Seed 783 is open too. A gateway runs for an instant between two pauses and pings after the primary has ended its stream. The
   client therefore dials about 3 s later, and its join is 0.27 s late. A batch's clock reading could show that it is stale; untried.
+
+[rare-seeds.md](rare-seeds.md) traces these seeds.
