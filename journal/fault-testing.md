@@ -104,6 +104,8 @@ understatement went unflagged.
 Both seeds then passed on three cores, and so did seeds 301 to 305 (f502431) and 401 to 404 (b63c8fd), with 360 faults. Those ran on three or four
 cores, partly beside builds, at p99 waits of 21 to 55 s.
 
-**Seed 405 lost an eligible answer, and that is open.** From 789 ms after the opening, 30% of all connections stalled. One of those players was already
+**Seed 405 lost an eligible answer.** From 789 ms after the opening, 30% of all connections stalled. One of those players was already
 overdue after a handoff, and their room ruled at its ordinary deadline of 1,750 ms, as did three others. So the node had not detected the mass silence
-after 950 ms. We suspect too few comparison pings: any other ping postpones them by 100 ms, and a busy gateway sends 1 instead of 24.
+after 950 ms. There were too few comparison pings: any other ping postponed them by 100 ms, and a busy gateway sent 1 instead of 24.
+A scripted stall loses the answer for either cause alone. A node now adds comparison pings to its periodic ones until it has 24 in each
+100 ms. By estimate, that is at most 170 more pings in a burst, or 1.4% of its CPU time.

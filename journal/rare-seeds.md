@@ -5,7 +5,7 @@
 Three or four of 100,000 seeds lost an eligible answer ([reconnect-wait.md](reconnect-wait.md)). A range takes 10 minutes on 6
 cores, so a variant of the simulation found the rarer kinds: always overlapping faults, at most 8 s apart, 73% of links at 800 to
 900 ms, and rooms of up to 7. It failed about 7 times as often. Below, its seeds are those from 30,000,000.
-[experiments/simulation-stress.patch](../experiments/simulation-stress.patch) has it.
+`experiments/simulation-stress.patch` has it.
 
 ## Causes in the product
 

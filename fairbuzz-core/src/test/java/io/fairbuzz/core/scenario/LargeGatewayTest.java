@@ -3,9 +3,38 @@ package io.fairbuzz.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeGatewayTest {
     final ShardFixture shard = new ShardFixture();
+
+    /** The prompt has postponed all periodic pings, so only comparison pings can reveal the stall. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void detectsAStallWhileBusyOrPingingNewConnections(boolean busy) {
+        var player = shard.joinPlayer(shard.gatewayA, "player");
+        var spectators = shard.joinSpectators(shard.gatewayA, 1_400);
+        shard.advanceMillis(5_000);
+        player.silent = true;
+        shard.gatewayA.busy = busy;
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(800);
+        for (int index = 0; index < spectators.size(); index += 4) {
+            spectators.get(index).silent = true;
+        }
+
+        for (int index = 0; index < 40; index++) {
+            if (!busy) {
+                shard.joinPlayer(shard.gatewayA, "late-" + index);
+            }
+            shard.advanceMillis(50);
+        }
+        player.sendAnswer(400);
+        shard.advanceMillis(200);
+
+        assertThat(player.ruling.summary().winner()).isEqualTo("player");
+    }
 
     @Test
     void spreadsPingsOverTheIntervalAfterARuling() {

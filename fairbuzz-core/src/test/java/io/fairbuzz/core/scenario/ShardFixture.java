@@ -68,6 +68,7 @@ final class ShardFixture implements ReplicaEnvironment {
         boolean paused;
         boolean promptsHeld;
         boolean packetsQueued;
+        boolean busy;
         boolean partitioned;
         boolean inboundBlocked;
         long outboundDelayMillis;
@@ -112,7 +113,7 @@ final class ShardFixture implements ReplicaEnvironment {
             }
             if (!paused) {
                 while (!promptsHeld && core.sendQueuedPrompts()) {}
-                core.tick(now, new GatewayLoad(false, packetsQueued, false, 0));
+                core.tick(now, new GatewayLoad(busy, packetsQueued, false, 0));
                 acceptanceLease.accept(core.getAcceptingUntil());
             }
         }
