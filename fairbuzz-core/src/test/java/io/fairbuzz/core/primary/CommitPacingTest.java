@@ -3,7 +3,6 @@ package io.fairbuzz.core.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.log.LogRecord;
-import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.timing.Timeouts;
 import org.junit.jupiter.api.Test;
 
@@ -35,17 +34,4 @@ class CommitPacingTest extends StubReplicaEnvironment {
 
     @Override
     public void appendEntry(long term, byte[] entry) {}
-
-    @Override
-    public long getClockId() {
-        return 0;
-    }
-
-    @Override
-    public void sendToReplica(String nodeId, GatewayPacket packet) {}
-
-    @Override
-    public long readClock() {
-        return 0;
-    }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
-import io.fairbuzz.core.stream.GatewayPacket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -48,18 +47,5 @@ class RecordVersionTest extends StubReplicaEnvironment {
     @Override
     public void appendEntry(long term, byte[] entry) {
         appendedRecords.addAll(LogEntry.decode(entry).records());
-    }
-
-    @Override
-    public long getClockId() {
-        return 0;
-    }
-
-    @Override
-    public void sendToReplica(String nodeId, GatewayPacket packet) {}
-
-    @Override
-    public long readClock() {
-        return 0;
     }
 }
