@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +43,9 @@ abstract class QuizFixture {
     ClusterManifest manifest;
     HostClient host;
     String roomId;
+
+    /** Grants order their endpoints differently, but an endpoint index must name one node in each room. */
+    private final Map<String, List<String>> endpointsByRoom = new ConcurrentHashMap<>();
 
     private final HttpClient httpClient = HttpClient.newHttpClient();
 
@@ -79,8 +83,10 @@ abstract class QuizFixture {
     }
 
     ScriptedConnection joinRoom(String playerId, int endpointIndex, String sessionId) throws Exception {
+        PlayerGrant grant = host.createTokens(roomId, List.of(playerId)).get().getFirst();
+        List<String> endpoints = endpointsByRoom.computeIfAbsent(roomId, _ -> grant.endpoints());
         return ScriptedConnection.joinRoom(
-                httpClient, host.createTokens(roomId, List.of(playerId)).get().getFirst(), endpointIndex, sessionId);
+                httpClient, new PlayerGrant(playerId, grant.token(), endpoints), endpointIndex, sessionId);
     }
 
     /** Sends the join, and does not wait for its result. */
