@@ -50,3 +50,11 @@ its state, which forbids another installation.
 
 `StalledReplicatorsTest` holds the leader's requests and delivers the late rejection. With the first fix, its follower got no entry in
 the 30 s after a rejected probe.
+
+## A follower that is ahead of the offered snapshot
+
+Random fault seed 604 left one replica without new entries for the last two minutes, so it kept three deleted rooms. During a partition,
+its leader took a snapshot and truncated the log. By our reading of its files, the delayed entries then arrived, but their
+acknowledgements did not, and the leader offered a snapshot that the follower had already passed. The library refuses to load that, and the leader cannot
+probe below its first entry, so it offered the snapshot for ever. A test with lost acknowledgements reproduces the stall.
+`RaftNode` now accepts such a snapshot without copying it.

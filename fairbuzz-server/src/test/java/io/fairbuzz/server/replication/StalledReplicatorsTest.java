@@ -6,17 +6,21 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
+import io.fairbuzz.server.transport.MessageType;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Intercepts a leader's requests to one follower, and delivers a rejection after a snapshot installation has begun. */
+/** Intercepts a leader's requests to one follower, and delays or loses their responses around a snapshot. */
 @Tag("slow")
 class StalledReplicatorsTest {
     private static final List<String> MEMBERS = List.of("a", "b", "c");
@@ -68,6 +72,50 @@ class StalledReplicatorsTest {
                     "the follower catches up", () -> followerState.getEntries().contains("fourth"));
             assertThat(followerState.getEntries()).containsExactly("first", "second", "third", "fourth");
             assertThat(leader.stateMachine().leaderTerm).isEqualTo(term);
+        }
+    }
+
+    @Test
+    void replicatesToAFollowerWhoseUnacknowledgedEntriesPassTheSnapshot(@TempDir Path directory) {
+        try (TestGroup group = new TestGroup(directory, ReplicationOptions.createDefault())) {
+            group.startNodes(MEMBERS);
+            group.commitEntry("first");
+            MEMBERS.forEach(group::readEntries);
+            TestGroup.Replica leader = group.waitForLeader();
+            String follower = leader.getNodeId().equals("c") ? "b" : "c";
+            RecordingStateMachine followerState = group.getReplica(follower).stateMachine();
+            var lostResponse = new CompletableFuture<Message>();
+            group.interceptor = (nodeId, request) -> {
+                if (nodeId.equals(follower)
+                        && request instanceof AppendEntriesRequest append
+                        && append.getEntriesCount() > 0) {
+                    var _ = leader.transport()
+                            .request(
+                                    nodeId,
+                                    MessageType.RAFT,
+                                    new RaftRpc(append.getGroupId(), append).encode(),
+                                    Duration.ofSeconds(10));
+                    return lostResponse;
+                }
+                return null;
+            };
+            for (String entry : List.of("second", "third")) {
+                group.commitEntry(entry);
+                TestGroup.retryUntilSuccess("a snapshot is saved", leader.log()::takeSnapshot);
+            }
+            List.of("fourth", "fifth").forEach(group::commitEntry);
+            TestGroup.waitUntil(
+                    "the follower passes the snapshot",
+                    () -> followerState.getEntries().contains("fourth"));
+
+            group.interceptor = null;
+            lostResponse.completeExceptionally(new IOException("the connection is lost"));
+            List.of("sixth", "seventh").forEach(group::commitEntry);
+
+            TestGroup.waitUntil(
+                    "the follower catches up", () -> followerState.getEntries().contains("seventh"));
+            assertThat(followerState.getEntries())
+                    .isEqualTo(leader.stateMachine().getEntries());
         }
     }
 
