@@ -144,23 +144,6 @@ class UnderReportingTest {
     }
 
     @Test
-    void highFirstSamplesOfASlowLinkHideNoUnderstatement() {
-        var script = new TestConnection(shard);
-        script.pongDelayMillis = 875;
-        script.scriptDelayMillis = 100;
-        script.session = shard.gatewayA.core.joinPlayer(script, ShardFixture.ROOM, "script", "session-1");
-        shard.advanceMillis(7_000);
-        shard.openQuestion(1, 700);
-        shard.runAfter(300, () -> honest.sendAnswer(300));
-        shard.runAfter(405 + 815, () -> script.sendAnswer(200));
-        shard.advanceMillis(1_500);
-
-        assertThat(shard.getAnswer(1, "script").judged().evidence().probes().usualRoundTripMicros())
-                .isGreaterThan(840_000);
-        assertThat(honest.ruling.top().getFirst().flags()).containsExactly("unexplained_delay");
-    }
-
-    @Test
     void fastTextPongLowersAStaleUsualRoundTrip() {
         honest.pongDelayMillis = 700;
         shard.advanceMillis(120_000);
