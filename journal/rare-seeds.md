@@ -63,7 +63,7 @@ silence whose members were closed.
 | 26,000,000 | 30,000 | 7f9a974 | 1: a skipped ruling frame | 0 |
 | 27,000,000 | 100,000 | beca0a8 | 1: a held cutoff frame counted as a working path | 0 |
 | 28,000,000 | 100,000 | 511995b | 1: an unflagged win by 105 ms | 0 |
-| 29,000,000 | 100,000 | 7aa6cbf, since reverted | 902 | See below |
+| 29,000,000 | 100,000 | 7aa6cbf, since reverted | 902: all but one from that change | 1 |
 | 30,000,000 | 30,000 | 0917430 | 7 | 6 |
 | 31,000,000 | 60,000 | About d531106 | 1 | 1 |
 | 32,000,000 | 20,000, stopped | With the cutoff ping's change | 0 | 0 |
@@ -77,16 +77,18 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
 
 - 30028655 lost an answer. Two of a node's three connections stalled, and a proxy reset one of them 0.3 s later. The node saw one
   silent connection among responsive ones, which is also how a player's own outage looks.
+- 29075684 also loses one, and replays on f066a07. Two of a node's six connections stall for 2.6 s, and the room rules at the ordinary deadline
+  of the one on a 900 ms link. The other player had reconnected by then, so the two were probably never silent at the same time.
 - 30013781 won unflagged by 112 ms, against a limit of 100, on a new link with 100 ms of jitter. A few samples can always overstate
   a link, so the changes for 9070445 and 22001031 make such wins rarer and do not exclude them.
 - 28042132 is of the same kind: a script withheld `displayed` on a new connection, whose few samples were 873 ms or more on a link of 800 to 900.
   Capping the usual round trip by that frame therefore changed nothing. A discount of 3% for the first 10 s (7aa6cbf) fixed the seed, but
-  understated steady slow links in 902 of 100,000 others, and flagged honest players. So few samples cannot tell the two links apart.
+  understated steady slow links in 901 of 100,000 others, and flagged honest players. So few samples cannot tell the two links apart.
 - 34078964 was accepted with a time 4 ms beyond the tolerance, because a new primary overestimates a question's age by the
   possible drift.
 - 36025636 and 36047602 had `unverified_round_trip` although one replica had not restarted. It had started 0.5 to 1.4 s before the
   opening, and had not applied it from the log.
 - In 26018944, a connection failed while two rulings were delayed between nodes, and the next join replayed only the later one, as
   documented. The check took a delayed prompt for proof of a working path, so the change for 34054376 was too narrow.
-  It now covers prompts and cutoff frames, which fixes 27054296; this seed no longer replays.
+  It now covers prompts and cutoff frames, which fixes 27054296; 26018944 was not replayed.
 - 501881 did not fail on any of three earlier commits, and was not traced.
