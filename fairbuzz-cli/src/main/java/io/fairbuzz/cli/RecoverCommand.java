@@ -1,5 +1,6 @@
 package io.fairbuzz.cli;
 
+import io.fairbuzz.cli.cluster.KeysDirectoryOption;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.replication.RecoveryOverride;
@@ -9,13 +10,13 @@ import io.fairbuzz.server.transport.NodeCredentials;
 import io.fairbuzz.server.transport.NodeTransport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Sends an operator's {@link RecoveryOverride} to the surviving nodes. */
@@ -26,12 +27,8 @@ import picocli.CommandLine.Option;
             "Rulings that only the lost nodes hold are lost too. Never start those nodes with their old disks again."
         })
 final class RecoverCommand implements Callable<Integer> {
-    @Option(
-            names = "--keys-dir",
-            required = true,
-            paramLabel = "DIR",
-            description = "The keys directory from cluster init.")
-    private Path keysDirectory;
+    @Mixin
+    private KeysDirectoryOption keysDirectory;
 
     @Option(names = "--lost", required = true, split = ",", paramLabel = "ID", description = "The lost nodes.")
     private List<String> lostNodes;
@@ -59,7 +56,8 @@ final class RecoverCommand implements Callable<Integer> {
         RecoveryOverride override = new RecoveryOverride(
                 lostNodes.stream().map(NodeConfig::parseNodeId).toList(), groupId);
         List<HostPort> addresses = peers.stream().map(HostPort::parse).toList();
-        NodeCredentials credentials = CertificateAuthority.load(keysDirectory).issue("operator");
+        NodeCredentials credentials =
+                CertificateAuthority.load(keysDirectory.getPath()).issue("operator");
         try (NodeTransport transport =
                 new NettyNodeTransport(credentials, _ -> null, null, new SimpleMeterRegistry())) {
             List<CompletableFuture<Boolean>> results = addresses.stream()

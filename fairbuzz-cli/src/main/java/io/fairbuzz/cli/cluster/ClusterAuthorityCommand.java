@@ -3,10 +3,9 @@ package io.fairbuzz.cli.cluster;
 import io.fairbuzz.server.transport.AuthorityRotation;
 import io.fairbuzz.server.transport.CertificateAuthority;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Runs one step of an {@link AuthorityRotation}. */
@@ -27,16 +26,12 @@ final class ClusterAuthorityCommand implements Callable<Integer> {
                     "In this order: add trusts a new authority, activate makes it the issuer, retire stops trusting the old one.")
     private Step step;
 
-    @Option(
-            names = "--keys-dir",
-            required = true,
-            paramLabel = "DIR",
-            description = "The keys directory from cluster init.")
-    private Path keysDirectory;
+    @Mixin
+    private KeysDirectoryOption keysDirectory;
 
     @Override
     public Integer call() throws IOException {
-        AuthorityRotation rotation = new AuthorityRotation(keysDirectory);
+        AuthorityRotation rotation = new AuthorityRotation(keysDirectory.getPath());
         switch (step) {
             case ADD -> rotation.addNewAuthority();
             case ACTIVATE -> rotation.activateNewAuthority();
@@ -45,7 +40,8 @@ final class ClusterAuthorityCommand implements Callable<Integer> {
         System.out.printf(
                 "Copy ca.crt and ca.key from %s to every node, or repeat cluster certificate for a node that has node.crt.%n"
                         + "Then restart one node at a time. This step is complete once every node has logged:%n  %s%n",
-                keysDirectory, CertificateAuthority.load(keysDirectory).describeTrust());
+                keysDirectory.getPath(),
+                CertificateAuthority.load(keysDirectory.getPath()).describeTrust());
         return 0;
     }
 }

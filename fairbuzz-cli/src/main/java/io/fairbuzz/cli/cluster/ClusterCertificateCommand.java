@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Issues a node certificate in advance. */
@@ -14,12 +15,8 @@ import picocli.CommandLine.Option;
         name = "certificate",
         description = "Issues one node's certificate, so that its machine needs no copy of ca.key.")
 final class ClusterCertificateCommand implements Callable<Integer> {
-    @Option(
-            names = "--keys-dir",
-            required = true,
-            paramLabel = "DIR",
-            description = "The keys directory from cluster init.")
-    private Path keysDirectory;
+    @Mixin
+    private KeysDirectoryOption keysDirectory;
 
     @Option(
             names = "--node-id",
@@ -33,7 +30,7 @@ final class ClusterCertificateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        CertificateAuthority.load(keysDirectory)
+        CertificateAuthority.load(keysDirectory.getPath())
                 .issue(NodeConfig.parseNodeId(nodeId))
                 .save(Files.createDirectories(outputDirectory));
         System.out.println("Wrote ca.crt, node.crt and node.key to " + outputDirectory);
