@@ -1,13 +1,10 @@
+import { MAX_BATCH_SIZE, splitArray, splitBulkOpening } from './batches.js';
 import { hasErrorCode } from './errors.js';
 import { sleep } from './timers.js';
 import { checkTimeout, computeBackoffMs, RETRYABLE_STATUSES, RetryingTransport } from './transport.js';
 /** @import * as Api from './api-types.js' */
 /** @import { CallOptions, HostClientOptions, RequestOptions } from './transport.js' */
 
-const MAX_BATCH_SIZE = 1000;
-const MAX_REQUEST_BYTES = 1024 * 1024;
-/** The limit on the product of a bulk opening's room count and body size. */
-const MAX_BULK_OPEN_BYTES = 20 * 1024 * 1024;
 /** Short, because a node that pauses during a long poll is noticed only after it. */
 const RULING_POLL_MS = 5000;
 const STATUS_COLLECTING = 202;
@@ -201,11 +198,7 @@ export class HostClient {
    * @returns {Promise<Api.OpenResult[]>}
    */
   async openQuestions(rooms, body, options) {
-    const bodyBytes = countJsonBytes({ rooms: [], body });
-    const batchSize = Math.max(1, Math.min(MAX_BATCH_SIZE, Math.floor(MAX_BULK_OPEN_BYTES / bodyBytes)));
-    const batches = splitArray('rooms', rooms, batchSize).flatMap((batch) =>
-      splitOpenings(batch, MAX_REQUEST_BYTES - bodyBytes),
-    );
+    const batches = splitBulkOpening(rooms, body);
     return (await Promise.all(batches.map((batch) => this.#openBatch(batch, body, options)))).flat();
   }
 
@@ -498,43 +491,4 @@ function formatPath(literals, ...values) {
     throw new TypeError(`the ID after "${literals[index]}" is not a valid path segment: ${JSON.stringify(value)}`);
   });
   return String.raw(literals, ...segments);
-}
-
-/**
- * @template T
- * @param {string} name The parameter's name, for the error message.
- * @param {T[]} items
- * @param {number} batchSize
- */
-function splitArray(name, items, batchSize) {
-  if (!Array.isArray(items)) throw new TypeError(`${name} must be an array, but its type is ${typeof items}`);
-  const length = Math.ceil(items.length / batchSize);
-  return Array.from({ length }, (_, index) => items.slice(index * batchSize, (index + 1) * batchSize));
-}
-
-/**
- * Returns batches of the fields that the API accepts. Only a batch of one room can exceed `maxBytes` of JSON.
- * @param {Api.RoomOpening[]} rooms
- * @param {number} maxBytes
- */
-function splitOpenings(rooms, maxBytes) {
-  /** @type {Api.RoomOpening[][]} */
-  const batches = [];
-  let batchBytes = Infinity;
-  for (const { room_id, question, allowed_players } of rooms) {
-    const opening = { room_id, question, allowed_players };
-    const openingBytes = countJsonBytes(opening) + 1;
-    if (batchBytes + openingBytes > maxBytes) {
-      batches.push([]);
-      batchBytes = 0;
-    }
-    batches[batches.length - 1].push(opening);
-    batchBytes += openingBytes;
-  }
-  return batches;
-}
-
-/** @param {object} value */
-function countJsonBytes(value) {
-  return new TextEncoder().encode(JSON.stringify(value)).length;
 }

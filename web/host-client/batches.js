@@ -1,0 +1,56 @@
+// Splits bulk calls into requests within the API's limits.
+/** @import * as Api from './api-types.js' */
+
+export const MAX_BATCH_SIZE = 1000;
+const MAX_REQUEST_BYTES = 1024 * 1024;
+/** The limit on the product of a bulk opening's room count and body size. */
+const MAX_BULK_OPEN_BYTES = 20 * 1024 * 1024;
+
+/**
+ * @param {Api.RoomOpening[]} rooms
+ * @param {Api.QuestionBody} body
+ */
+export function splitBulkOpening(rooms, body) {
+  const bodyBytes = countJsonBytes({ rooms: [], body });
+  const batchSize = Math.max(1, Math.min(MAX_BATCH_SIZE, Math.floor(MAX_BULK_OPEN_BYTES / bodyBytes)));
+  return splitArray('rooms', rooms, batchSize).flatMap((batch) => splitOpenings(batch, MAX_REQUEST_BYTES - bodyBytes));
+}
+
+/**
+ * @template T
+ * @param {string} name The parameter's name, for the error message.
+ * @param {T[]} items
+ * @param {number} batchSize
+ */
+export function splitArray(name, items, batchSize) {
+  if (!Array.isArray(items)) throw new TypeError(`${name} must be an array, but its type is ${typeof items}`);
+  const length = Math.ceil(items.length / batchSize);
+  return Array.from({ length }, (_, index) => items.slice(index * batchSize, (index + 1) * batchSize));
+}
+
+/**
+ * Returns batches of the fields that the API accepts. Only a batch of one room can exceed `maxBytes` of JSON.
+ * @param {Api.RoomOpening[]} rooms
+ * @param {number} maxBytes
+ */
+function splitOpenings(rooms, maxBytes) {
+  /** @type {Api.RoomOpening[][]} */
+  const batches = [];
+  let batchBytes = Infinity;
+  for (const { room_id, question, allowed_players } of rooms) {
+    const opening = { room_id, question, allowed_players };
+    const openingBytes = countJsonBytes(opening) + 1;
+    if (batchBytes + openingBytes > maxBytes) {
+      batches.push([]);
+      batchBytes = 0;
+    }
+    batches[batches.length - 1].push(opening);
+    batchBytes += openingBytes;
+  }
+  return batches;
+}
+
+/** @param {object} value */
+function countJsonBytes(value) {
+  return new TextEncoder().encode(JSON.stringify(value)).length;
+}
