@@ -1,7 +1,7 @@
 package io.fairbuzz.server;
 
-import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.server.config.ConfigException;
+import io.fairbuzz.server.transport.ProtocolVersions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -37,7 +37,7 @@ final class DataDirectoryLock implements Closeable {
                 throw new ConfigException("node.data_dir", directory, "another running node uses it");
             }
             String text = new String(Channels.newInputStream(channel).readAllBytes(), StandardCharsets.UTF_8).strip();
-            int format = IntStream.rangeClosed(1, Archive.FORMAT_VERSION)
+            int format = IntStream.rangeClosed(1, ProtocolVersions.SUPPORTED.max())
                     .filter(candidate -> text.isEmpty() || text.equals(describeOwner(nodeId, candidate)))
                     .findFirst()
                     .orElseThrow(() -> new ConfigException(
@@ -56,7 +56,7 @@ final class DataDirectoryLock implements Closeable {
 
     /** Durably records a later format, if this release has it. Protocol version N writes format N. Halts on a disk error. */
     synchronized void raiseFormat(int newFormat) {
-        if (newFormat > format && newFormat <= Archive.FORMAT_VERSION) {
+        if (newFormat > format && newFormat <= ProtocolVersions.SUPPORTED.max()) {
             try {
                 channel.write(StandardCharsets.UTF_8.encode(describeOwner(nodeId, newFormat) + "\n"), 0);
                 channel.force(true);

@@ -8,5 +8,8 @@ public final class NodeProtocol {
     /** Of release 0.3.0. What it introduced may be written only once every reader has at least this version. */
     public static final int VERSION_3 = 3;
 
+    /** Of release 0.4.0. What it introduced may be written only once every reader has at least this version. */
+    public static final int VERSION_4 = 4;
+
     private NodeProtocol() {}
 }
