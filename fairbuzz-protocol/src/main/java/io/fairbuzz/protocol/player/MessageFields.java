@@ -6,7 +6,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.fairbuzz.protocol.host.HostLimits;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -70,11 +74,15 @@ final class MessageFields {
     /** Above the 32 levels of a prompt plus its envelope. */
     private static final int MAX_NESTING_DEPTH = 64;
 
+    /** The length of {@link Long#MIN_VALUE} in decimal. */
+    private static final int MAX_INTEGER_LENGTH = 20;
+
+    /** Names are not canonicalized: the sender chooses them, and each new one would copy the shared symbol table. */
     private static final JsonFactory JSON_FACTORY = JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(MAX_NESTING_DEPTH)
+                    .maxNumberLength(HostLimits.MAX_PROMPT_BYTES)
                     .build())
             .build();
 
@@ -94,9 +102,11 @@ final class MessageFields {
     private MessageFields() {}
 
     static MessageFields parse(byte[] bytes, int offset, int length) throws MalformedMessageException {
-        try (JsonParser parser = JSON_FACTORY.createParser(bytes, offset, length)) {
+        CharBuffer text = decodeText(bytes, offset, length);
+        char[] source = text.array();
+        try (JsonParser parser = JSON_FACTORY.createParser(source, 0, text.length())) {
             if (parser.nextToken() == JsonToken.START_OBJECT) {
-                MessageFields fields = readObject(parser, bytes, offset);
+                MessageFields fields = readObject(parser, source);
                 if (parser.nextToken() == null) {
                     return fields;
                 }
@@ -107,6 +117,14 @@ final class MessageFields {
         throw new MalformedMessageException(
                 MalformedMessageException.INVALID_JSON,
                 "a frame must be one JSON object, at most " + MAX_NESTING_DEPTH + " levels deep");
+    }
+
+    private static CharBuffer decodeText(byte[] bytes, int offset, int length) throws MalformedMessageException {
+        try {
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
+        } catch (CharacterCodingException e) {
+            throw new MalformedMessageException(MalformedMessageException.INVALID_JSON, "a frame must be valid UTF-8");
+        }
     }
 
     /** Returns false for an absent field and for {@code null}. */
@@ -173,7 +191,7 @@ final class MessageFields {
                 field.getWireName() + " must occur once and be " + expectation);
     }
 
-    private static MessageFields readObject(JsonParser parser, byte[] bytes, int offset) throws IOException {
+    private static MessageFields readObject(JsonParser parser, char[] source) throws IOException {
         MessageFields fields = new MessageFields();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             Field field = FIELDS_BY_NAME.get(name);
@@ -182,25 +200,27 @@ final class MessageFields {
                 parser.skipChildren();
                 continue;
             }
-            Object value =
-                    field == Field.PROMPT ? readRawValue(parser, bytes, offset) : readValue(parser, bytes, offset);
+            Object value = field == Field.PROMPT ? readRawValue(parser, source) : readValue(parser, source);
             fields.values.put(field, fields.values.containsKey(field) ? INVALID_VALUE : value);
         }
         return fields;
     }
 
-    private static @Nullable Object readValue(JsonParser parser, byte[] bytes, int offset) throws IOException {
+    private static @Nullable Object readValue(JsonParser parser, char[] source) throws IOException {
         return switch (parser.currentToken()) {
             case VALUE_STRING -> parser.getText();
             case VALUE_NUMBER_INT ->
-                parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER ? INVALID_VALUE : parser.getLongValue();
+                parser.getTextLength() > MAX_INTEGER_LENGTH
+                                || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+                        ? INVALID_VALUE
+                        : parser.getLongValue();
             case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
             case VALUE_NULL -> null;
-            case START_OBJECT -> readObject(parser, bytes, offset);
+            case START_OBJECT -> readObject(parser, source);
             case START_ARRAY -> {
                 List<@Nullable Object> elements = new ArrayList<>();
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    elements.add(readValue(parser, bytes, offset));
+                    elements.add(readValue(parser, source));
                 }
                 yield elements;
             }
@@ -209,10 +229,10 @@ final class MessageFields {
     }
 
     /** Returns the source text of the current value. */
-    private static String readRawValue(JsonParser parser, byte[] bytes, int offset) throws IOException {
-        int startIndex = (int) parser.currentTokenLocation().getByteOffset();
+    private static String readRawValue(JsonParser parser, char[] source) throws IOException {
+        int startIndex = (int) parser.currentTokenLocation().getCharOffset();
         parser.skipChildren().finishToken();
-        int endIndex = (int) parser.currentLocation().getByteOffset();
-        return new String(bytes, offset + startIndex, endIndex - startIndex, UTF_8);
+        int endIndex = (int) parser.currentLocation().getCharOffset();
+        return new String(source, startIndex, endIndex - startIndex);
     }
 }

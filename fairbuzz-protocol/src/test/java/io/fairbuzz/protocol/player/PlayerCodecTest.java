@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.management.ThreadMXBean;
+import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.player.ServerMessage.Outcome;
 import io.fairbuzz.protocol.player.ServerMessage.TopEntry;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Arbitraries;
@@ -179,6 +182,29 @@ class PlayerCodecTest {
             })
     void rejectsMalformedFrame(String text) {
         assertThatThrownBy(() -> decodeClientMessage(text)).isInstanceOf(MalformedMessageException.class);
+    }
+
+    @Test
+    void unknownFieldNamesDoNotRaiseTheCostOfLaterFrames() throws Exception {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long allocatedBytes = 0;
+        for (int index = 0; index < 500; index++) {
+            String frame = "{\"type\":\"pong\",\"id\":0,\"" + index + "x".repeat(4000) + "\":1}";
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            assertThat(decodeClientMessage(frame)).isEqualTo(new ClientMessage.Pong(0));
+            allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+        }
+        assertThat(allocatedBytes).isLessThan(100_000);
+    }
+
+    @Test
+    void decodesTheLongestNumberAndNameOfAPrompt() throws Exception {
+        String digits = "7".repeat(HostLimits.MAX_PROMPT_BYTES - 6);
+        for (String json : List.of("123456" + digits, "0." + digits, "{\"" + digits + "\":1}")) {
+            ServerMessage prompt = new ServerMessage.Prompt(1, "stamp", json, 100, 0, true);
+            byte[] frame = ServerMessageCodec.encode(prompt);
+            assertThat(ServerMessageCodec.decode(frame, 0, frame.length)).isEqualTo(prompt);
+        }
     }
 
     @Test
