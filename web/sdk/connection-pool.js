@@ -19,6 +19,8 @@ const ATTEMPT_TIMEOUT_MS = 8000;
  */
 const ELECTION_WAIT_MS = 1000;
 const JOIN_MARGIN_MS = 1000;
+const REPLY_TIMEOUT_MS = 1500;
+const MAX_REPLY_TIMEOUT_DOUBLINGS = 3;
 const STANDBY_INTERVAL_MS = 5000;
 const SLOW_HANDSHAKE_MS = 600;
 
@@ -160,6 +162,12 @@ export class ConnectionPool {
     return Math.min(ATTEMPT_TIMEOUT_MS, this.#endpoints.size === 1 ? this.#singleEndpointTimeoutMs : Infinity);
   }
 
+  /** Doubles with each connection whose reply is overdue, because more joins would prolong an overload. */
+  #getReplyTimeoutMs() {
+    const overdueCount = this.#connections.filter((other) => performance.now() >= other.getReplyDeadlineMs()).length;
+    return REPLY_TIMEOUT_MS * 2 ** Math.min(overdueCount, MAX_REPLY_TIMEOUT_DOUBLINGS);
+  }
+
   #usesStandby() {
     if (this.#standbyMode === 'slow_links') return this.#lastHandshakeMs >= SLOW_HANDSHAKE_MS;
     return this.#standbyMode === 'always';
@@ -202,6 +210,7 @@ export class ConnectionPool {
     this.#clearPings();
     /** @type {Connection} */
     const connection = new Connection(endpoint, this.#getAttemptTimeoutMs(), this.#prober, {
+      getReplyTimeoutMs: () => this.#getReplyTimeoutMs(),
       onOpen: () => {
         this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
         this.#isFastLink = this.#lastHandshakeMs < SLOW_HANDSHAKE_MS;
@@ -221,7 +230,7 @@ export class ConnectionPool {
   #handleMessage(connection, message) {
     if (message.type === 'welcome') this.#handleWelcome(connection, message);
     if (message.type === 'move') this.#handleMove(connection, message.endpoints);
-    if (connection.isWelcomed) this.#setState('connected');
+    if (connection.isWelcomed && !this.#isOverdue(connection)) this.#setState('connected');
     if (!this.isStopped) this.#listener.onMessage(message);
     if (!this.#listener.isSettled()) this.#clearPings();
     else if (message.type === 'ping') this.#closeSurplusConnections(connection);

@@ -3,17 +3,17 @@
 
 const OVERDUE_MARGIN_MS = 1000;
 const INITIAL_FRAME_GAP_MS = 1000;
-const ANSWER_REPLY_TIMEOUT_MS = 500;
 const CLOSE_CODE_ABNORMAL = 1006;
 
 /**
  * @typedef {object} ConnectionListener
+ * @property {() => number} getReplyTimeoutMs
  * @property {() => void} onOpen
  * @property {(message: ServerMessage) => void} onMessage
  * @property {(code: number, reason: string) => void} onClose
  */
 
-/** One WebSocket. It answers pings and tracks when the server's next frame is overdue. */
+/** One WebSocket. It answers pings and tracks when a frame or a reply is overdue. */
 export class Connection {
   /** The start of the WebSocket handshake. */
   dialedAtMs = performance.now();
@@ -26,6 +26,12 @@ export class Connection {
   #maxFrameGapMs = INITIAL_FRAME_GAP_MS;
   /** @type {WebSocket | undefined} */
   #socket;
+  /**
+   * The deadline of each question's receipt or refusal. Other frames do not show that the server receives anything.
+   * @type {Map<number, number>}
+   */
+  #replyDeadlinesMs = new Map();
+  #getReplyTimeoutMs;
   #abortController = new AbortController();
 
   /**
@@ -38,6 +44,7 @@ export class Connection {
     /** The dialed URL, which may be a load balancer's, until the welcome names the serving node's own. */
     this.endpoint = endpoint;
     this.overdueAtMs = this.dialedAtMs + joinTimeoutMs;
+    this.#getReplyTimeoutMs = listener.getReplyTimeoutMs;
     const { signal } = this.#abortController;
     const probe = prober.probeIfNeeded(endpoint, signal);
     if (!probe) this.#openSocket(listener);
@@ -74,9 +81,14 @@ export class Connection {
   send(message) {
     if (this.#socket?.readyState !== WebSocket.OPEN) return;
     this.#socket.send(JSON.stringify(message));
-    if (message.type === 'answer') {
-      this.overdueAtMs = Math.min(this.overdueAtMs, performance.now() + ANSWER_REPLY_TIMEOUT_MS + OVERDUE_MARGIN_MS);
+    if (message.type === 'answer' && !this.#replyDeadlinesMs.has(message.question)) {
+      this.#replyDeadlinesMs.set(message.question, performance.now() + this.#getReplyTimeoutMs());
+      this.overdueAtMs = Math.min(this.overdueAtMs, this.getReplyDeadlineMs());
     }
+  }
+
+  getReplyDeadlineMs() {
+    return Math.min(...this.#replyDeadlinesMs.values());
   }
 
   /**
@@ -107,8 +119,13 @@ export class Connection {
     } else if (message.type === 'welcome' && !this.isWelcomed) {
       this.isWelcomed = true;
       this.endpoint = message.endpoint ?? this.endpoint;
+    } else if (message.type === 'receipt' || message.type === 'refusal') {
+      this.#replyDeadlinesMs.delete(message.question);
+    } else if (message.type === 'error') {
+      this.#replyDeadlinesMs.clear();
     }
-    if (this.isWelcomed) this.overdueAtMs = performance.now() + this.#maxFrameGapMs + OVERDUE_MARGIN_MS;
+    const frameDeadlineMs = performance.now() + this.#maxFrameGapMs + OVERDUE_MARGIN_MS;
+    if (this.isWelcomed) this.overdueAtMs = Math.min(frameDeadlineMs, this.getReplyDeadlineMs());
     listener.onMessage(message);
   }
 }
