@@ -10,10 +10,9 @@ import io.fairbuzz.server.transport.NodeCredentials;
 import io.fairbuzz.server.transport.NodeTransport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,8 +29,12 @@ final class RecoverCommand implements Callable<Integer> {
     @Mixin
     private KeysDirectoryOption keysDirectory;
 
-    @Option(names = "--lost", required = true, split = ",", paramLabel = "ID", description = "The lost nodes.")
-    private List<String> lostNodes;
+    @Option(
+            names = "--lost",
+            split = ",",
+            paramLabel = "ID",
+            description = "The lost nodes. Omit those that run again with an empty disk.")
+    private List<String> lostNodes = new ArrayList<>();
 
     @Option(
             names = "--peers",
@@ -51,7 +54,8 @@ final class RecoverCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         if (!dataLossAccepted) {
             throw new IllegalArgumentException(
-                    "rulings that only " + lostNodes + " hold would be lost; add --accept-data-loss to continue");
+                    "rulings that only " + (lostNodes.isEmpty() ? "the lost disks" : lostNodes)
+                            + " hold would be lost; add --accept-data-loss to continue");
         }
         RecoveryOverride override = new RecoveryOverride(
                 lostNodes.stream().map(NodeConfig::parseNodeId).toList(), groupId);
@@ -60,23 +64,17 @@ final class RecoverCommand implements Callable<Integer> {
                 CertificateAuthority.load(keysDirectory.getPath()).issue("operator");
         try (NodeTransport transport =
                 new NettyNodeTransport(credentials, _ -> null, null, new SimpleMeterRegistry())) {
-            List<CompletableFuture<Boolean>> results = addresses.stream()
-                    .map(address -> override.sendTo(transport, address.toUnresolvedAddress())
-                            .handle((outcomes, error) -> printResult(address, outcomes, error)))
-                    .toList();
-            return results.stream().filter(CompletableFuture::join).count() == results.size() ? 0 : 1;
+            List<RecoveryOverride.Outcome> outcomes = override.recoverGroups(
+                    transport,
+                    addresses.stream()
+                            .distinct()
+                            .map(HostPort::toUnresolvedAddress)
+                            .toList());
+            outcomes.forEach(outcome -> System.out.println(outcome.groupId() + ": " + outcome.description()));
+            return outcomes.stream().allMatch(RecoveryOverride.Outcome::succeeded) ? 0 : 1;
+        } catch (IOException e) {
+            System.err.println("fairbuzz: " + e.getMessage());
+            return 1;
         }
-    }
-
-    private static boolean printResult(
-            HostPort address, List<RecoveryOverride.Outcome> outcomes, @Nullable Throwable error) {
-        if (error != null) {
-            System.err.println("fairbuzz: " + address + ": "
-                    + Objects.requireNonNullElse(error.getCause(), error).getMessage());
-            return false;
-        }
-        outcomes.forEach(
-                outcome -> System.out.println(address + " " + outcome.groupId() + ": " + outcome.description()));
-        return outcomes.stream().allMatch(RecoveryOverride.Outcome::succeeded);
     }
 }

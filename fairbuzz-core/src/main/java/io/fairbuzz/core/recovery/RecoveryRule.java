@@ -28,6 +28,9 @@ public final class RecoveryRule {
     private final Set<String> lostNodes = new TreeSet<>();
     private Stage stage = Stage.COLLECTING;
     private long adoptedTerm;
+    private boolean groupFormed;
+    private boolean dataLossAccepted;
+    private boolean quorumWiped;
     private LogPosition minCandidatePosition = LogPosition.EMPTY;
     private List<String> members;
 
@@ -89,9 +92,32 @@ public final class RecoveryRule {
         }
     }
 
-    /** The operator's override: stop waiting for {@code nodeIds}, and lose whatever only they hold. */
+    /** Like {@link #markCaughtUp()}, for a local log that has reached {@code position} since the last round. */
+    public void markCaughtUp(LogPosition position) {
+        localPosition = position;
+        markCaughtUp();
+    }
+
+    /** The group is known to have had a leader, so empty logs do not make it a new one. */
+    public void markGroupFormed() {
+        groupFormed = true;
+    }
+
+    /** Returns whether the last round failed because a quorum was wiped, which only {@link #declareLost} overrides. */
+    public boolean isQuorumWiped() {
+        return quorumWiped;
+    }
+
+    /** Returns the log position that covers every acknowledgement of this replica's previous processes. */
+    public LogPosition getRequiredPosition() {
+        return minCandidatePosition;
+    }
+
+    /** The operator's override: stop waiting for {@code nodeIds}, and lose whatever only they or wiped disks held. */
     public void declareLost(Collection<String> nodeIds) {
+        lostNodes.clear();
         lostNodes.addAll(nodeIds);
+        dataLossAccepted = true;
     }
 
     /**
@@ -111,12 +137,18 @@ public final class RecoveryRule {
         ReplicaReport best = Collections.max(reports.values(), BY_LOG);
 
         missingNodes.clear();
+        quorumWiped = false;
         if (best.lastLogPosition().equals(LogPosition.EMPTY)) {
             requireUnanimousBootstrap(local.initialMembers(), reports);
+            if (groupFormed) {
+                requireUnwipedQuorums(local.initialMembers(), reports);
+            }
         } else {
             for (List<String> memberSet : listPossibleMemberSets(best, reports.values())) {
                 requireQuorumIntersection(memberSet, reports, earlierVotesExpired);
             }
+            requireUnwipedQuorums(best.members(), reports);
+            requireUnwipedQuorums(best.oldMembers(), reports);
         }
         requireLeaders(reports);
         if (!missingNodes.isEmpty()) {
@@ -204,6 +236,19 @@ public final class RecoveryRule {
         // A silent member may still be a candidate that holds a vote of this replica's previous process.
         if (!intersectsEveryQuorum || (isMember && !earlierVotesExpired)) {
             silentNodes.stream().filter(nodeId -> !lostNodes.contains(nodeId)).forEach(missingNodes::add);
+        }
+    }
+
+    /** A quorum of wiped members may have committed entries that no log holds any longer. */
+    private void requireUnwipedQuorums(List<String> memberSet, Map<String, ReplicaReport> reports) {
+        List<String> wipedNodes = reports.values().stream()
+                .filter(ReplicaReport::wiped)
+                .map(ReplicaReport::nodeId)
+                .filter(memberSet::contains)
+                .toList();
+        if (!dataLossAccepted && wipedNodes.size() > memberSet.size() / 2) {
+            quorumWiped = true;
+            missingNodes.addAll(wipedNodes);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.fairbuzz.core.recovery;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param pastMembers other nodes that this replica knows to have been members
  * @param initialMembers the members that the replica was started with; empty once it has caught up
  * @param leader the leader that the replica is, or currently hears from
+ * @param wiped whether the replica began with an empty disk, and has yet to reach the log that it may have acknowledged
+ * @param resets the resets in this replica's history; null from a release before 0.4.0
  */
 public record ReplicaReport(
         String nodeId,
@@ -22,4 +25,46 @@ public record ReplicaReport(
         List<String> pastMembers,
         List<String> initialMembers,
         @Nullable String leader,
-        Stage stage) {}
+        Stage stage,
+        boolean wiped,
+        List<HistoryReset> resets) {
+    public ReplicaReport {
+        resets = Objects.requireNonNullElse(resets, List.of());
+    }
+
+    /** The report of a replica that was neither wiped nor reset. */
+    public ReplicaReport(
+            String nodeId,
+            long term,
+            LogPosition lastLogPosition,
+            List<String> members,
+            List<String> oldMembers,
+            List<String> pastMembers,
+            List<String> initialMembers,
+            @Nullable String leader,
+            Stage stage) {
+        this(
+                nodeId,
+                term,
+                lastLogPosition,
+                members,
+                oldMembers,
+                pastMembers,
+                initialMembers,
+                leader,
+                stage,
+                false,
+                List.of());
+    }
+
+    /** Returns whether this log may hold committed entries that a reset has excluded from the history of {@code other}. */
+    public boolean hasEntriesDiscardedBy(ReplicaReport other) {
+        boolean hasSeparateHistory = resets.stream()
+                .anyMatch(reset -> !other.resets.contains(reset) && lastLogPosition.term() >= reset.term());
+        return other.resets.stream()
+                .filter(reset -> !resets.contains(reset))
+                .anyMatch(reset -> hasSeparateHistory
+                        || (lastLogPosition.compareTo(reset.basePosition()) > 0
+                                && lastLogPosition.term() < reset.term()));
+    }
+}

@@ -2,6 +2,9 @@ package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.util.Utils;
+import io.fairbuzz.core.recovery.HistoryReset;
+import io.fairbuzz.core.recovery.ReplicaReport;
+import io.fairbuzz.core.recovery.Stage;
 import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.server.FatalError;
 import io.fairbuzz.server.transport.MessageType;
@@ -10,7 +13,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +22,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Hosts SOFAJRaft replicas and routes the node transport's Raft traffic to them. */
 public final class RaftReplicationService implements ReplicationService {
@@ -35,7 +40,11 @@ public final class RaftReplicationService implements ReplicationService {
         System.setProperty("jraft.byte_buf.size", String.valueOf(RaftNodeOptions.SNAPSHOT_CHUNK_BYTES));
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(RaftReplicationService.class);
+
     private final ReplicationContext context;
+    private final long incarnation = new SecureRandom().nextLong();
+    private final Set<Path> retainedDirectories = ConcurrentHashMap.newKeySet();
     private final Map<String, RaftReplica> replicas = new ConcurrentHashMap<>();
     /** Includes the groups that are still starting. */
     private final Set<String> groupIds = ConcurrentHashMap.newKeySet();
@@ -146,24 +155,67 @@ public final class RaftReplicationService implements ReplicationService {
     }
 
     private CompletableFuture<byte[]> handleOverride(byte[] payload) {
-        RecoveryOverride override = RecoveryMessages.decode(payload, RecoveryOverride.class);
+        RecoveryOverride.Request request = RecoveryMessages.decode(payload, RecoveryOverride.Request.class);
+        RecoveryOverride override = request.override();
+        if (override == null) {
+            throw new ReplicationException("this node requires the recover command of release 0.4.0 or later");
+        }
         if (override.lostNodes().contains(context.transport().getLocalNodeId())) {
             throw new ReplicationException("node " + context.transport().getLocalNodeId() + " is running");
         }
         if (replicas.isEmpty() || replicas.size() < groupIds.size()) {
             throw new ReplicationException("the node has no replicas or is still starting them");
         }
-        String groupId = override.groupId();
-        List<CompletableFuture<RecoveryOverride.Outcome>> outcomes = (groupId == null
-                        ? replicas.values().stream()
-                        : Stream.of(getReplica(groupId)))
-                .map(replica -> replica.declareLost(override.lostNodes()))
-                .toList();
-        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> RecoveryMessages.encode(outcomes.stream()
-                        .map(CompletableFuture::join)
-                        .sorted(Comparator.comparing(RecoveryOverride.Outcome::groupId))
-                        .toList()));
+        Map<String, RecoveryOverride.GroupPlan> plans = request.plans();
+        if (plans == null) {
+            return createNodeReport(override.groupId()).thenApply(RecoveryMessages::encode);
+        }
+        if (request.incarnation() != incarnation) {
+            throw new ReplicationException("the node has restarted since its report");
+        }
+        return CompletableFuture.allOf(plans.entrySet().stream()
+                        .filter(plan -> replicas.containsKey(plan.getKey()))
+                        .map(plan -> getReplica(plan.getKey())
+                                .getRecovery()
+                                .applyPlan(plan.getValue(), override.lostNodes()))
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> new byte[0]);
+    }
+
+    private CompletableFuture<RecoveryOverride.NodeReport> createNodeReport(@Nullable String onlyGroupId) {
+        Map<String, List<ReplicaReport>> reportsByGroup = new ConcurrentHashMap<>();
+        return CompletableFuture.allOf(replicas.entrySet().stream()
+                        .filter(replica -> onlyGroupId == null || onlyGroupId.equals(replica.getKey()))
+                        .map(replica -> replica.getValue()
+                                .getRecovery()
+                                .collectAllReports()
+                                .thenAccept(reports -> reportsByGroup.put(replica.getKey(), reports)))
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> new RecoveryOverride.NodeReport(
+                        context.transport().getLocalNodeId(), incarnation, reportsByGroup));
+    }
+
+    @Override
+    public boolean canDeleteReplica(String groupId, Path directory, List<String> hosts) throws IOException {
+        List<ReplicaReport> reports = RecoveryMessages.requestReports(context.transport(), hosts, groupId)
+                .join();
+        List<HistoryReset> knownResets =
+                new RecoveryFile(new ReplicaDirectory(directory).getRecoveryFile()).getResets();
+        if (reports.stream().allMatch(report -> knownResets.containsAll(report.resets()))) {
+            return reports.stream().anyMatch(report -> report.stage() != Stage.COLLECTING);
+        }
+        if (retainedDirectories.add(directory)) {
+            LOG.warn(
+                    "Keeping {}: groupId={} was recovered without it, so it may hold the only copy of some rulings",
+                    directory,
+                    groupId);
+        }
+        // A recovering replica adopts the resets if they discarded none of its entries.
+        RaftReplica replica = replicas.get(groupId);
+        if (replica != null) {
+            reports.forEach(report -> replica.getRecovery().addNodeToAsk(report.nodeId()));
+        }
+        return false;
     }
 
     private RaftReplica getReplica(String groupId) {

@@ -8,6 +8,7 @@ import io.fairbuzz.server.transport.NodeTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The JSON encoding of recovery reports and operator overrides. */
@@ -22,6 +23,19 @@ final class RecoveryMessages {
         return transport
                 .request(nodeId, MessageType.RAFT_RECOVERY, encode(groupId), REPORT_TIMEOUT)
                 .thenApply(payload -> decode(payload, ReplicaReport.class));
+    }
+
+    /** Returns the reports of those of {@code nodeIds} that reply. Never fails. */
+    static CompletableFuture<List<ReplicaReport>> requestReports(
+            NodeTransport transport, List<String> nodeIds, String groupId) {
+        List<CompletableFuture<ReplicaReport>> requests = nodeIds.stream()
+                .map(nodeId -> requestReport(transport, nodeId, groupId))
+                .toList();
+        return CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
+                .handle((_, _) -> requests.stream()
+                        .filter(request -> !request.isCompletedExceptionally())
+                        .map(CompletableFuture::join)
+                        .toList());
     }
 
     static byte[] encode(Object message) {

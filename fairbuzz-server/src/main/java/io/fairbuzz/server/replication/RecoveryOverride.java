@@ -1,29 +1,134 @@
 package io.fairbuzz.server.replication;
 
+import io.fairbuzz.core.recovery.RecoveryPlan;
+import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's statement that nodes will never return with their data. Replicas stop waiting for them, which loses
- * any entry that only those nodes hold.
+ * any entry that only those nodes or wiped disks held.
  *
- * @param groupId the only group to recover, or null for every group on the receiving node
+ * @param groupId the only group to recover, or null for every group on the peers
  */
 public record RecoveryOverride(
         List<String> lostNodes, @Nullable String groupId) {
-    /** The effect on one replica. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    /** The effect on one group. */
     public record Outcome(String groupId, boolean succeeded, String description) {}
 
-    /** Sends the override to the node at {@code address}, which returns one outcome for each of its replicas. */
-    public CompletableFuture<List<Outcome>> sendTo(NodeTransport transport, InetSocketAddress address) {
-        return transport
-                .requestAddress(
-                        address, MessageType.RAFT_OVERRIDE, RecoveryMessages.encode(this), Duration.ofSeconds(30))
-                .thenApply(payload -> List.of(RecoveryMessages.decode(payload, Outcome[].class)));
+    /**
+     * Asks for a {@link NodeReport}, or with {@code plans} applies them. A release before 0.4.0 fails on it.
+     *
+     * @param override null from the command of a release before 0.4.0
+     * @param incarnation that of the node's report, because the plans are invalid after a restart
+     */
+    record Request(
+            @Nullable RecoveryOverride override, @Nullable Map<String, GroupPlan> plans, long incarnation) {}
+
+    record NodeReport(String nodeId, long incarnation, Map<String, List<ReplicaReport>> reportsByGroup) {}
+
+    record GroupPlan(RecoveryPlan plan, List<ReplicaReport> reports) {}
+
+    /**
+     * Plans each group from the reports of all {@code peers}, and changes nothing unless every plan is feasible. Blocks.
+     *
+     * @throws IOException if a peer fails; the message says whether anything has changed
+     */
+    public List<Outcome> recoverGroups(NodeTransport transport, List<InetSocketAddress> peers) throws IOException {
+        List<NodeReport> nodes = sendRequests(
+                        transport,
+                        peers,
+                        _ -> new Request(this, null, 0),
+                        "Nothing was changed. Every peer must run release 0.4.0 or later")
+                .stream()
+                .map(payload -> RecoveryMessages.decode(payload, NodeReport.class))
+                .toList();
+        Map<String, GroupPlan> plans = planGroups(nodes);
+        if (plans.isEmpty()) {
+            throw new IOException("no peer has a replica" + (groupId == null ? "" : " of groupId=" + groupId));
+        }
+        boolean feasible =
+                plans.values().stream().allMatch(group -> group.plan().feasible());
+        if (feasible) {
+            sendRequests(
+                    transport,
+                    peers,
+                    index -> new Request(this, plans, nodes.get(index).incarnation()),
+                    "The recovery was interrupted after it had begun. Repeat the command");
+        }
+        List<Outcome> outcomes = new ArrayList<>();
+        plans.forEach((id, group) -> outcomes.add(new Outcome(
+                id,
+                feasible,
+                feasible || !group.plan().feasible()
+                        ? group.plan().description()
+                        : "unchanged, because another group cannot be recovered; see --group")));
+        return outcomes;
+    }
+
+    private Map<String, GroupPlan> planGroups(List<NodeReport> nodes) {
+        Map<String, Map<String, ReplicaReport>> reportsByGroup = new TreeMap<>();
+        for (NodeReport node : nodes) {
+            node.reportsByGroup().forEach((id, reports) -> {
+                Map<String, ReplicaReport> reportsByNode = reportsByGroup.computeIfAbsent(id, _ -> new TreeMap<>());
+                for (ReplicaReport report : reports) {
+                    // A node creates its own report last, after any timeout of the others.
+                    reportsByNode.merge(
+                            report.nodeId(),
+                            report,
+                            (known, _) -> report.nodeId().equals(node.nodeId()) ? report : known);
+                }
+            });
+        }
+        Set<String> peerNodes = nodes.stream().map(NodeReport::nodeId).collect(Collectors.toSet());
+        Map<String, GroupPlan> plans = new TreeMap<>();
+        reportsByGroup.forEach((id, reportsByNode) -> {
+            List<ReplicaReport> reports = List.copyOf(reportsByNode.values());
+            plans.put(id, new GroupPlan(RecoveryPlan.createPlan(reports, lostNodes, peerNodes), reports));
+        });
+        return plans;
+    }
+
+    private static List<byte[]> sendRequests(
+            NodeTransport transport,
+            List<InetSocketAddress> peers,
+            IntFunction<Request> createRequest,
+            String failureEffect)
+            throws IOException {
+        List<CompletableFuture<byte[]>> responses = IntStream.range(0, peers.size())
+                .mapToObj(index -> transport.requestAddress(
+                        peers.get(index),
+                        MessageType.RAFT_OVERRIDE,
+                        RecoveryMessages.encode(createRequest.apply(index)),
+                        TIMEOUT))
+                .toList();
+        CompletableFuture.allOf(responses.toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null)
+                .join();
+        for (int index = 0; index < peers.size(); index++) {
+            if (responses.get(index).isCompletedExceptionally()) {
+                Throwable cause = responses.get(index).exceptionNow();
+                InetSocketAddress peer = peers.get(index);
+                throw new IOException(
+                        peer.getHostString() + ":" + peer.getPort() + ": " + cause.getMessage() + ". " + failureEffect,
+                        cause);
+            }
+        }
+        return responses.stream().map(CompletableFuture::join).toList();
     }
 }

@@ -44,6 +44,19 @@ public record ReplicaDirectory(Path path) {
         return path.resolve("members-v2");
     }
 
+    Path getRecoveryFile() {
+        return path.resolve("recovery-v1");
+    }
+
+    Path getFormedFile() {
+        return path.resolve("formed");
+    }
+
+    /** Tells the next start that the group has had a leader, so that wiped replicas do not form an empty one. */
+    public void markGroupFormed() throws IOException {
+        Files.write(getFormedFile(), new byte[0]);
+    }
+
     /** Exists once the replica has been found to differ from the majority of its group. */
     Path getDivergenceFile() {
         return path.resolve("diverged");

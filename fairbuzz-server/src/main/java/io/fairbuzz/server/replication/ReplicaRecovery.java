@@ -1,16 +1,20 @@
 package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.Status;
+import io.fairbuzz.core.recovery.HistoryReset;
 import io.fairbuzz.core.recovery.LogPosition;
+import io.fairbuzz.core.recovery.RecoveryPlan;
 import io.fairbuzz.core.recovery.RecoveryRule;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.core.recovery.Stage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +33,7 @@ final class ReplicaRecovery {
     private final String localNodeId;
     private final List<String> initialMembers;
     private final MemberHistory history;
+    private final RecoveryFile recoveryFile;
     private final ReadConfirmer readConfirmer;
     private final Executor replicaExecutor;
     private final RecoveryRule rule;
@@ -43,17 +48,23 @@ final class ReplicaRecovery {
             RaftNode node,
             ReplicationContext context,
             List<String> initialMembers,
-            MemberHistory history,
+            ReplicaDirectory directory,
             ReadConfirmer readConfirmer,
-            Executor replicaExecutor) {
+            Executor replicaExecutor)
+            throws IOException {
         this.node = node;
         this.context = context;
         this.initialMembers = initialMembers;
-        this.history = history;
+        history = new MemberHistory(directory.getMembersFile());
+        recoveryFile = new RecoveryFile(directory.getRecoveryFile());
         this.readConfirmer = readConfirmer;
         this.replicaExecutor = replicaExecutor;
         localNodeId = context.transport().getLocalNodeId();
         rule = new RecoveryRule(localNodeId, initialMembers);
+        if (Files.deleteIfExists(directory.getFormedFile()) && initialMembers.size() > 1) {
+            // The library elects the only member of a group before any round.
+            rule.markGroupFormed();
+        }
     }
 
     /** The first evaluation adds the local log's members to those to ask, and admits the only member of a group. */
@@ -82,9 +93,13 @@ final class ReplicaRecovery {
     }
 
     void markCaughtUp() {
+        LogPosition position = node.getLastLogPosition();
         synchronized (rule) {
-            if (stage == Stage.CATCHING_UP) {
-                rule.markCaughtUp();
+            if (stage != Stage.CATCHING_UP) {
+                return;
+            }
+            rule.markCaughtUp(position);
+            if (rule.getStage() == Stage.RECOVERED) {
                 stage = Stage.RECOVERED;
                 LOG.info("groupId={} caught up {} ms after its start", node.getGroupId(), getElapsedMillis());
             }
@@ -92,10 +107,15 @@ final class ReplicaRecovery {
     }
 
     void recordMembers(List<String> members) {
+        writeOrHalt(() -> history.addMembers(members));
+    }
+
+    private void writeOrHalt(IoAction write) {
         try {
-            history.addMembers(members);
+            write.run();
         } catch (IOException e) {
-            context.onFatalError().accept("groupId=" + node.getGroupId() + " cannot record its members", e);
+            context.onFatalError()
+                    .accept("groupId=" + node.getGroupId() + " cannot record its members or its recovery", e);
         }
     }
 
@@ -110,15 +130,18 @@ final class ReplicaRecovery {
                 history.getNodeIds(),
                 stage == Stage.RECOVERED ? List.of() : initialMembers,
                 state.leader(),
-                stage);
+                stage,
+                recoveryFile.isWiped(state.lastLogPosition()),
+                recoveryFile.getResets());
     }
 
     private void runRound() {
         if (stage == Stage.RECOVERED) {
+            writeOrHalt(() -> recoveryFile.setRequiredPosition(null));
             return;
         }
         long elapsedMillis = getElapsedMillis();
-        collectReports()
+        collectReports(readRule(RecoveryRule::getNodesToAsk))
                 .thenAcceptAsync(
                         reports -> evaluateRound(
                                 reports, elapsedMillis > context.options().getVoteLifetimeMillis()),
@@ -137,36 +160,55 @@ final class ReplicaRecovery {
                 });
     }
 
-    private CompletableFuture<List<ReplicaReport>> collectReports() {
-        List<CompletableFuture<ReplicaReport>> requests = readRule(RecoveryRule::getNodesToAsk).stream()
-                .map(nodeId -> RecoveryMessages.requestReport(context.transport(), nodeId, node.getGroupId()))
-                .toList();
-        return CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
-                .handle((_, _) -> requests.stream()
-                        .filter(request -> !request.isCompletedExceptionally())
-                        .map(CompletableFuture::join)
-                        .toList());
+    private CompletableFuture<List<ReplicaReport>> collectReports(List<String> nodeIds) {
+        return RecoveryMessages.requestReports(context.transport(), nodeIds, node.getGroupId());
     }
 
-    private boolean evaluateRound(List<ReplicaReport> reports, boolean earlierVotesExpired) {
+    private void evaluateRound(List<ReplicaReport> reports, boolean earlierVotesExpired) {
         ReplicaReport local = createReport();
+        if (!adoptResets(local, reports)) {
+            return;
+        }
         boolean complete;
         synchronized (rule) {
             complete = rule.evaluateRound(local, reports, earlierVotesExpired);
         }
         if (stage == Stage.COLLECTING && complete) {
-            startCatchingUp();
+            startCatchingUp(local.wiped());
         } else if (stage == Stage.COLLECTING && getElapsedMillis() > nextWarningMillis) {
             nextWarningMillis += WARNING_INTERVAL_MILLIS;
             LOG.warn(
-                    "groupId={} cannot take part until nodes {} report. Start them, or see `fairbuzz recover --help`",
+                    readRule(RecoveryRule::isQuorumWiped)
+                            ? "groupId={} may have lost rulings with the disks of nodes {}. Restore a disk, or see `fairbuzz recover --help`"
+                            : "groupId={} cannot take part until nodes {} report. Start them, or see `fairbuzz recover --help`",
                     node.getGroupId(),
                     getMissingNodes());
         }
-        return complete;
     }
 
-    private void startCatchingUp() {
+    /** Returns false, after a fatal error, if joining the history of {@code reports} could overwrite committed entries. */
+    private boolean adoptResets(ReplicaReport local, List<ReplicaReport> reports) {
+        for (ReplicaReport report : reports) {
+            if (local.hasEntriesDiscardedBy(report)) {
+                String message = "groupId=" + node.getGroupId() + " was recovered on node " + report.nodeId()
+                        + " without this replica, which may hold the only copy of some rulings. Keep this data directory,"
+                        + " and start the node with an empty one";
+                context.onFatalError()
+                        .accept(
+                                message,
+                                new ReplicationException("lastLogPosition=" + local.lastLogPosition()
+                                        + " is outside resets=" + report.resets()));
+                return false;
+            }
+        }
+        reports.forEach(report -> writeOrHalt(() -> recoveryFile.addResets(report.resets())));
+        return true;
+    }
+
+    private void startCatchingUp(boolean wiped) {
+        if (wiped) {
+            writeOrHalt(() -> recoveryFile.setRequiredPosition(readRule(RecoveryRule::getRequiredPosition)));
+        }
         recordMembers(readRule(RecoveryRule::getMembers));
         node.adoptTermWithSpentVote(readRule(RecoveryRule::getAdoptedTerm));
         stage = Stage.CATCHING_UP;
@@ -176,52 +218,60 @@ final class ReplicaRecovery {
         }
     }
 
-    /** Applies an operator's override, and describes its effect on this replica. */
-    CompletableFuture<RecoveryOverride.Outcome> declareLost(List<String> lostNodes) {
-        // The first round discovers the current members, so that the second one asks all of them.
-        return collectReports()
-                .thenAcceptAsync(reports -> evaluateRound(reports, false), replicaExecutor)
-                .thenCompose(_ -> collectReports())
-                .thenApplyAsync(reports -> applyOverride(lostNodes, reports), replicaExecutor);
+    /** Returns the reports of this replica and of the others that it can reach. Changes nothing. */
+    CompletableFuture<List<ReplicaReport>> collectAllReports() {
+        return CompletableFuture.supplyAsync(this::createReport, replicaExecutor)
+                .thenCompose(local -> {
+                    List<String> knownNodes = readRule(RecoveryRule::getNodesToAsk);
+                    return collectReports(
+                            Stream.of(knownNodes, local.members(), local.oldMembers(), local.pastMembers())
+                                    .flatMap(List::stream)
+                                    .distinct()
+                                    .filter(nodeId -> !nodeId.equals(localNodeId))
+                                    .toList());
+                })
+                .thenApplyAsync(
+                        reports -> Stream.concat(reports.stream(), Stream.of(createReport()))
+                                .toList(),
+                        replicaExecutor);
     }
 
-    private RecoveryOverride.Outcome applyOverride(List<String> lostNodes, List<ReplicaReport> reports) {
-        for (ReplicaReport report : reports) {
-            if (lostNodes.contains(report.nodeId())) {
-                return createOutcome(false, "unchanged, because node " + report.nodeId() + " is running");
+    CompletableFuture<Void> applyPlan(RecoveryOverride.GroupPlan group, List<String> lostNodes) {
+        return CompletableFuture.runAsync(() -> applyPlan(group.plan(), group.reports(), lostNodes), replicaExecutor);
+    }
+
+    private void applyPlan(RecoveryPlan plan, List<ReplicaReport> reports, List<String> lostNodes) {
+        HistoryReset reset = plan.reset();
+        if (reset != null) {
+            if (node.getLastLogPosition().compareTo(reset.basePosition()) > 0
+                    && node.getLastLogPosition().term() < reset.term()) {
+                throw new ReplicationException(
+                        "the log of groupId=" + node.getGroupId() + " has grown since its report");
             }
+            reports.forEach(report -> writeOrHalt(() -> recoveryFile.addResets(report.resets())));
+            writeOrHalt(() -> recoveryFile.addResets(List.of(reset)));
         }
-        if (stage != Stage.COLLECTING && node.getLeaderId() != null) {
-            return createOutcome(true, "unchanged, because it has a leader");
+        if (!plan.survivors().contains(localNodeId)) {
+            return;
+        }
+        LOG.warn("groupId={} is recovered by an operator: {}", node.getGroupId(), plan.description());
+        if (reset != null) {
+            node.advanceTerm(reset.term());
         }
         synchronized (rule) {
             rule.declareLost(lostNodes);
         }
-        if (!evaluateRound(reports, false)) {
-            return createOutcome(false, "still waiting for members that are neither running nor declared lost");
+        evaluateRound(reports, false);
+        if (stage == Stage.COLLECTING) {
+            throw new ReplicationException(
+                    "groupId=" + node.getGroupId() + " is still waiting for " + getMissingNodes());
         }
-        RaftNode.RaftState state = node.readState();
-        List<String> members = readRule(RecoveryRule::getMembers);
-        List<String> survivors =
-                members.stream().filter(nodeId -> !lostNodes.contains(nodeId)).toList();
-        if (!survivors.contains(localNodeId)
-                || (hasQuorumWithout(members, lostNodes) && hasQuorumWithout(state.oldMembers(), lostNodes))) {
-            return createOutcome(true, "continues without waiting for " + lostNodes);
+        Status status = plan.newMembers().isEmpty()
+                ? Status.OK()
+                : node.resetPeers(RaftNode.createConfiguration(plan.newMembers()));
+        if (!status.isOk()) {
+            throw new ReplicationException("groupId=" + node.getGroupId() + " cannot change its members: " + status);
         }
-        LOG.warn("groupId={} is reduced to members={} by an operator", node.getGroupId(), survivors);
-        Status status = node.resetPeers(RaftNode.createConfiguration(survivors));
-        return createOutcome(
-                status.isOk(),
-                status.isOk() ? "had lost its quorum; its members are now " + survivors : status.toString());
-    }
-
-    private RecoveryOverride.Outcome createOutcome(boolean succeeded, String description) {
-        return new RecoveryOverride.Outcome(node.getGroupId(), succeeded, description);
-    }
-
-    private static boolean hasQuorumWithout(List<String> members, List<String> lostNodes) {
-        return members.isEmpty()
-                || 2 * members.stream().filter(lostNodes::contains).count() < members.size();
     }
 
     private <T> T readRule(Function<RecoveryRule, T> query) {

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.replication;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -17,6 +18,12 @@ public interface ReplicationService extends AutoCloseable {
      */
     ReplicatedLog startGroup(
             String groupId, Path directory, List<String> initialMembers, ReplicatedStateMachine stateMachine);
+
+    /**
+     * Returns whether {@code hosts} confirm that no operator has recovered {@code groupId} without the replica in {@code
+     * directory}. Otherwise that replica may hold the only copy of committed entries. Blocks for up to 2 s.
+     */
+    boolean canDeleteReplica(String groupId, Path directory, List<String> hosts) throws IOException;
 
     /** Closes every replica that is still open. */
     @Override

@@ -3,6 +3,7 @@ package io.fairbuzz.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -139,5 +140,82 @@ class ReplicaRecoveryTest {
         group.changeMembers(newMembers);
 
         assertThat(group.readEntries("e")).containsExactly("question");
+    }
+
+    @Test
+    void refusedOverrideChangesNothing() throws Exception {
+        saveDiskCopy("b", "old");
+        group.killNodes("c");
+        group.commitEntry("ruling");
+        group.killNodes("a", "b");
+        group.replaceDirectory("b", "old");
+        group.startNode("b", MEMBERS);
+
+        assertThat(group.declareLost("b", "a")).singleElement().asString().contains("still waiting for members");
+
+        group.startNode("c", MEMBERS);
+        assertUnavailable("b", "c");
+        assertThat(group.getReplica("b").log().getStatus().recoveryWaitingFor()).containsExactly("a");
+    }
+
+    /** Leaves all nodes stopped, "c" with a disk from before its replacement by "d", and "d" with a further entry. */
+    private void replaceMemberAndStopAll() {
+        List<String> newMembers = List.of("a", "b", "d");
+        group.killNodes("c");
+        group.startNode("d", newMembers);
+        group.changeMembers(newMembers);
+        group.commitEntry("ruling");
+        group.readEntries("d");
+        group.killNodes("a", "b", "d");
+    }
+
+    @Test
+    void overrideDoesNotReviveARemovedReplica() throws IOException {
+        replaceMemberAndStopAll();
+        group.startNode("c", MEMBERS);
+        group.startNode("d", List.of("a", "b", "d"));
+
+        assertThat(group.recoverGroup(List.of("c", "d"), "a", "b"))
+                .containsExactly("test: had lost its quorum; its members are now [d]");
+
+        assertThat(group.readEntries("d")).containsExactly("question", "ruling");
+        assertThat(group.getReplica("c").log().isRecovering()).isTrue();
+        assertThat(canDeleteReplica("c", "d")).isTrue();
+    }
+
+    @Test
+    void replicaThatAnOverrideMissedIsNeitherDeletedNorOverwritten() throws IOException {
+        replaceMemberAndStopAll();
+        group.startNode("c", MEMBERS);
+        group.declareLost("c", "a", "b");
+        group.commitEntry("other ruling");
+        group.expectFatalErrors("may hold the only copy");
+        group.startNode("d", List.of("a", "b", "d"));
+
+        assertThat(canDeleteReplica("d", "c")).isFalse();
+
+        TestGroup.waitUntil("d refuses the other history", () -> !group.fatalErrors.isEmpty());
+        assertThat(canDeleteReplica("d", "c")).isFalse();
+    }
+
+    private boolean canDeleteReplica(String nodeId, String host) throws IOException {
+        return group.getReplica(nodeId).service().canDeleteReplica("test", group.getDirectory(nodeId), List.of(host));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void wipedMajorityWaitsForTheOverride(int wipedCount) throws Exception {
+        List<String> wipedNodes = MEMBERS.subList(0, wipedCount);
+        group.killNodes("a", "b", "c");
+        for (String nodeId : wipedNodes) {
+            group.replaceDirectory(nodeId, "empty");
+            new ReplicaDirectory(Files.createDirectories(group.getDirectory(nodeId))).markGroupFormed();
+        }
+        group.startNodes(MEMBERS);
+        assertUnavailable("a", "b", "c");
+
+        assertThat(group.recoverGroup(MEMBERS)).singleElement().asString().contains("had lost a majority of its disks");
+
+        assertThat(group.readEntries("a")).isEqualTo(wipedCount == 2 ? List.of("question") : List.of());
     }
 }

@@ -10,6 +10,7 @@ import io.fairbuzz.server.transport.NodeTransport;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,7 +41,11 @@ final class TestGroup implements AutoCloseable {
 
     private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
 
-    record Replica(NodeTransport transport, ReplicatedLog log, RecordingStateMachine stateMachine) {
+    record Replica(
+            NodeTransport transport,
+            ReplicatedLog log,
+            RecordingStateMachine stateMachine,
+            ReplicationService service) {
         String getNodeId() {
             return transport.getLocalNodeId();
         }
@@ -96,7 +101,7 @@ final class TestGroup implements AutoCloseable {
             RecordingStateMachine stateMachine = new RecordingStateMachine();
             addresses.put(nodeId, transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
             ReplicatedLog log = service.startGroup("test", getDirectory(nodeId), initialMembers, stateMachine);
-            replicas.put(nodeId, new Replica(transport, log, stateMachine));
+            replicas.put(nodeId, new Replica(transport, log, stateMachine, service));
         } catch (IOException | RuntimeException e) {
             transport.close();
             throw new IllegalStateException(e);
@@ -173,10 +178,21 @@ final class TestGroup implements AutoCloseable {
     }
 
     List<String> declareLost(String receiverNodeId, String... lostNodes) {
-        return new RecoveryOverride(List.of(lostNodes), null)
-                .sendTo(getReplica(receiverNodeId).transport, addresses.get(receiverNodeId)).join().stream()
-                        .map(outcome -> outcome.groupId() + ": " + outcome.description())
-                        .toList();
+        return recoverGroup(List.of(receiverNodeId), lostNodes);
+    }
+
+    List<String> recoverGroup(List<String> peers, String... lostNodes) {
+        try {
+            return new RecoveryOverride(List.of(lostNodes), null)
+                            .recoverGroups(
+                                    getReplica(peers.getFirst()).transport,
+                                    peers.stream().map(addresses::get).toList())
+                            .stream()
+                            .map(outcome -> outcome.groupId() + ": " + outcome.description())
+                            .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static void retryUntilSuccess(String description, Supplier<CompletableFuture<Void>> operation) {

@@ -1,0 +1,122 @@
+package io.fairbuzz.core.recovery;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator's recovery does to one group, decided once from the reports of all its running replicas.
+ *
+ * @param survivors the replicas that stop waiting for the lost nodes
+ * @param newMembers empty if the members stay
+ * @param reset null if a quorum of disks has survived
+ */
+public record RecoveryPlan(
+        boolean feasible,
+        String description,
+        List<String> survivors,
+        List<String> newMembers,
+        @Nullable HistoryReset reset) {
+    /** Exceeds the number of elections that a survivor can have missed, so that two histories share no term. */
+    static final long RESET_TERM_GAP = 1_000_000;
+
+    /** {@code peerNodes} are the nodes to which the operator can send the plan. {@code reports} must not be empty. */
+    public static RecoveryPlan createPlan(List<ReplicaReport> reports, List<String> lostNodes, Set<String> peerNodes) {
+        String conflict = findConflict(reports, lostNodes);
+        if (conflict != null) {
+            return createRefusal(conflict);
+        }
+        ReplicaReport best = Collections.max(
+                reports,
+                Comparator.comparing(ReplicaReport::lastLogPosition)
+                        .thenComparing(report -> report.members().contains(report.nodeId())));
+        List<String> members = best.members().isEmpty() ? best.initialMembers() : best.members();
+        List<List<String>> memberSets =
+                best.oldMembers().isEmpty() ? List.of(members) : List.of(members, best.oldMembers());
+        Set<String> survivors = new TreeSet<>();
+        memberSets.forEach(survivors::addAll);
+        lostNodes.forEach(survivors::remove);
+        List<String> waitingNodes =
+                listNodes(reports, report -> report.stage() == Stage.COLLECTING && survivors.contains(report.nodeId()));
+        boolean hasLeader = reports.stream().anyMatch(report -> report.nodeId().equals(report.leader()));
+        boolean quorumLost =
+                memberSets.stream().anyMatch(memberSet -> 2 * countMembers(memberSet, lostNodes) >= memberSet.size());
+        if (hasLeader && !quorumLost && waitingNodes.isEmpty()) {
+            return new RecoveryPlan(true, "unchanged, because it has a leader", List.of(), List.of(), null);
+        }
+
+        RecoveryRule rule = new RecoveryRule(best.nodeId(), members);
+        rule.declareLost(lostNodes);
+        rule.evaluateRound(best, reports, false);
+        Set<String> missingNodes = new TreeSet<>(survivors);
+        reports.forEach(report -> missingNodes.remove(report.nodeId()));
+        missingNodes.addAll(rule.getMissingNodes());
+        if (!missingNodes.isEmpty()) {
+            return createRefusal("it is still waiting for members " + missingNodes
+                    + ", which must run a replica or be declared lost");
+        }
+
+        List<String> lostDisks = new ArrayList<>(lostNodes);
+        lostDisks.addAll(listNodes(reports, ReplicaReport::wiped));
+        HistoryReset reset = null;
+        if (quorumLost
+                || memberSets.stream()
+                        .anyMatch(memberSet -> 2 * countMembers(memberSet, lostDisks) > memberSet.size())) {
+            long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
+            reset = new HistoryReset(best.lastLogPosition(), maxTerm + RESET_TERM_GAP);
+        }
+        if (quorumLost) {
+            // A replica that was being added or removed can hold more than any surviving member.
+            survivors.add(best.nodeId());
+        }
+        Set<String> unlistedNodes = new TreeSet<>(reset == null ? waitingNodes : survivors);
+        unlistedNodes.removeAll(peerNodes);
+        if (!unlistedNodes.isEmpty()) {
+            return createRefusal("--peers lacks the running members " + unlistedNodes);
+        }
+        List<String> survivorList = List.copyOf(survivors);
+        if (quorumLost) {
+            return new RecoveryPlan(
+                    true, "had lost its quorum; its members are now " + survivors, survivorList, survivorList, reset);
+        }
+        String description = reset == null
+                ? "continues without waiting for " + lostNodes
+                : "had lost a majority of its disks; it continues from the log of " + best.nodeId();
+        return new RecoveryPlan(true, description, survivorList, List.of(), reset);
+    }
+
+    private static @Nullable String findConflict(List<ReplicaReport> reports, List<String> lostNodes) {
+        for (ReplicaReport report : reports) {
+            if (lostNodes.contains(report.nodeId())) {
+                return "node " + report.nodeId() + " is running";
+            }
+            if (report.leader() != null && lostNodes.contains(report.leader())) {
+                return "node " + report.nodeId() + " still follows the leader " + report.leader();
+            }
+            for (ReplicaReport other : reports) {
+                if (report.hasEntriesDiscardedBy(other)) {
+                    return "an earlier recovery gave nodes " + report.nodeId() + " and " + other.nodeId()
+                            + " different histories";
+                }
+            }
+        }
+        return null;
+    }
+
+    private static RecoveryPlan createRefusal(String reason) {
+        return new RecoveryPlan(false, "unchanged, because " + reason, List.of(), List.of(), null);
+    }
+
+    private static List<String> listNodes(List<ReplicaReport> reports, Predicate<ReplicaReport> filter) {
+        return reports.stream().filter(filter).map(ReplicaReport::nodeId).toList();
+    }
+
+    private static long countMembers(List<String> memberSet, List<String> nodeIds) {
+        return memberSet.stream().filter(nodeIds::contains).count();
+    }
+}

@@ -1,0 +1,54 @@
+package io.fairbuzz.server.replication;
+
+import io.fairbuzz.core.recovery.HistoryReset;
+import io.fairbuzz.core.recovery.LogPosition;
+import io.fairbuzz.server.storage.ChecksummedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a replica's recovery must remember across restarts. Thread-safe; a read never waits for a write. */
+final class RecoveryFile {
+    /** {@code requiredPosition} is null unless the replica is refilling an empty disk. */
+    record Content(@Nullable LogPosition requiredPosition, List<HistoryReset> resets) {}
+
+    private final Path file;
+    private volatile Content content;
+
+    RecoveryFile(Path file) throws IOException {
+        this.file = file;
+        content = Files.exists(file) ? ChecksummedFile.readJson(file, Content.class) : new Content(null, List.of());
+    }
+
+    /** See {@link io.fairbuzz.core.recovery.ReplicaReport#wiped}. */
+    boolean isWiped(LogPosition lastLogPosition) {
+        LogPosition required = content.requiredPosition();
+        return required == null ? lastLogPosition.equals(LogPosition.EMPTY) : lastLogPosition.compareTo(required) < 0;
+    }
+
+    List<HistoryReset> getResets() {
+        return content.resets();
+    }
+
+    synchronized void setRequiredPosition(@Nullable LogPosition position) throws IOException {
+        writeContent(new Content(position, content.resets()));
+    }
+
+    synchronized void addResets(List<HistoryReset> resets) throws IOException {
+        writeContent(new Content(
+                content.requiredPosition(),
+                Stream.concat(content.resets().stream(), resets.stream())
+                        .distinct()
+                        .toList()));
+    }
+
+    private void writeContent(Content newContent) throws IOException {
+        if (!newContent.equals(content)) {
+            ChecksummedFile.writeJson(file, newContent);
+            content = newContent;
+        }
+    }
+}
