@@ -13,19 +13,15 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The clock, log, network and metrics of a {@link HostedReplica}'s {@link ShardReplica}. That replica's thread owns the mutable fields. */
 final class HostedEnvironment implements ReplicaEnvironment {
-    /** Pacing keeps recent entries off the third disk. With fewer seats, it saves too little CPU time to justify that. */
-    private static final int MIN_PACED_SEAT_COUNT = 1_000;
 
     private final long clockId = new SecureRandom().nextLong();
     private final int shard;
     private final ReplicaServices services;
     private final CompletableFuture<ReplicatedLog> startedLog;
-    private final LongSupplier seatCount;
 
     /** When the primary appended each entry that it has not applied yet. */
     private final Queue<Long> appendTimes = new ArrayDeque<>();
@@ -39,12 +35,10 @@ final class HostedEnvironment implements ReplicaEnvironment {
      */
     private long currentAt = Long.MIN_VALUE;
 
-    HostedEnvironment(
-            int shard, ReplicaServices services, CompletableFuture<ReplicatedLog> startedLog, LongSupplier seatCount) {
+    HostedEnvironment(int shard, ReplicaServices services, CompletableFuture<ReplicatedLog> startedLog) {
         this.shard = shard;
         this.services = services;
         this.startedLog = startedLog;
-        this.seatCount = seatCount;
     }
 
     void startLeading(long term) {
@@ -72,11 +66,7 @@ final class HostedEnvironment implements ReplicaEnvironment {
     @Override
     public void appendEntry(long term, byte[] entry) {
         appendTimes.add(readClock());
-        if (seatCount.getAsLong() >= MIN_PACED_SEAT_COUNT) {
-            startedLog.join().appendPaced(term, entry);
-        } else {
-            startedLog.join().append(term, entry);
-        }
+        startedLog.join().append(term, entry);
     }
 
     @Override
