@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Fairbuzz host API
-  version: 0.3.0
+  version: 0.4.0
   description: >-
     Every node serves every route, and a write returns once it is durable. A request body is one JSON object of at most
     1 MiB. An unknown field gets 400, and null or an empty list in an optional field means absent, except that an empty

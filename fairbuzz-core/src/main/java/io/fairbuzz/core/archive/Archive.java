@@ -182,6 +182,13 @@ public final class Archive {
         store.put(ArchiveKeys.createHeaderKey(roomId, question), header.encode());
     }
 
+    /** Call when the store holds a snapshot, which has all results up to its index, possibly in a later version. */
+    public void discardUnfinishedWrites() {
+        synchronized (unfinishedWriters) {
+            unfinishedWriters.clear();
+        }
+    }
+
     public boolean hasUnfinishedWrites() {
         synchronized (unfinishedWriters) {
             return !unfinishedWriters.isEmpty();

@@ -108,7 +108,10 @@ public final class Judgements {
         archive.putJudgement(roomId, question, completed);
         feed.appendItem(new FeedItem(FeedItem.Type.JUDGEMENT, roomId, question, completed.sequence()));
         if (replacesWinner) {
-            LateWinners.load(archive, header).reportStoredAnswers(feed);
+            // The store may also hold later early judgements, which have no outcome yet.
+            List<StoredJudgement> judgements = new ArrayList<>(earlier);
+            judgements.add(completed);
+            new LateWinners(archive, header, judgements, outcome).reportStoredAnswers(feed);
         }
         return completed;
     }

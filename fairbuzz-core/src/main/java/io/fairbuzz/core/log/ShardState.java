@@ -43,6 +43,7 @@ public final class ShardState {
 
     /** Resumes from the last {@link #saveLiveState}, after which the store must not have been written. */
     public ShardState(Archive archive) {
+        archive.discardUnfinishedWrites();
         this.archive = archive;
         this.feed = new Feed(archive);
         this.lifecycle = new RoomLifecycle(archive.getRooms(), feed);

@@ -82,6 +82,36 @@ class RoomCommandsTest implements PrimaryControl {
     }
 
     @Test
+    void anEarlyDisqualificationOfTheWinnerMayPrecedeAnother() {
+        openQuestion(3, _ -> true);
+        disqualifyPlayer("p0");
+        disqualifyPlayer("p1");
+        ruleQuestion();
+
+        assertThat(readFeed(0, false).events())
+                .map(event -> event.outcome().getWinnerId())
+                .containsExactly("p0", "p1", "p2");
+    }
+
+    @Test
+    void aLoadedSnapshotIsNotOverwrittenWithEarlierResults() {
+        openQuestion(3, _ -> true);
+        ruleQuestion();
+        MemoryStore leaderStore = store.copy();
+        state.getArchive().captureUnfinishedWrites().accept(leaderStore);
+        ShardState leader = new ShardState(new Archive(leaderStore));
+        leader.applyRecord(new LogRecord.StartPlayerErasure(ROOM, "p1"));
+        leader.applyRecord(new LogRecord.ContinuePlayerErasure(ROOM, "p1"));
+
+        leader.getArchive().exportValues(new byte[0]).forEach(stored -> store.put(stored.key(), stored.value()));
+        state = new ShardState(state.getArchive());
+        state.getArchive().continueWrites();
+
+        var answer = (HostReply.AnswerState) sendRequest(new HostRequest.GetAnswer(ROOM, 1, "p1"));
+        assertThat(answer.judged().evidence().isErased()).isTrue();
+    }
+
+    @Test
     void aQuestionAtItsDisqualificationLimitCanStillBeVoided() {
         openQuestion(Judgements.MAX_DISQUALIFICATION_COUNT + 1, _ -> true);
         ruleQuestion();
