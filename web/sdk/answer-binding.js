@@ -1,5 +1,6 @@
 // A press counts if it began after the display, repeats no press of another control, and can no longer become a scroll.
-import { computeDistancePx, CONTROL_SELECTOR, isRepeatedPress } from './double-press.js';
+import { computeDistancePx, CONTROL_SELECTOR, isElement, isRepeatedPress, watchPresses } from './double-press.js';
+import { getInputTimeMs } from './input-time.js';
 import { checkKeys } from './validation.js';
 
 /** A touch that moves farther than this is a swipe. Browsers start to scroll at 8 to 15 px. */
@@ -10,6 +11,12 @@ const MAX_TAP_DISTANCE_PX = 15;
  * after its reaction time, and a longer limit would let a player start a press first and decide later.
  */
 const MAX_TAP_DURATION_MS = 500;
+
+/** A touch that begins within this time of a scroll event may only have stopped the scroll. */
+const SCROLL_SETTLE_MS = 100;
+
+/** The `pointerdown` and `touchstart` of one touch have timestamps within this time. */
+const MAX_EVENT_SKEW_MS = 50;
 
 const ACTIVATION_KEYS = [' ', 'Enter'];
 
@@ -32,14 +39,28 @@ export function bindElement(element, keys, beginPress) {
   /** @type {GlobalEventHandlers} */
   const target = element;
   const isEnabled = () => element.getClientRects().length > 0 && !element.matches(':disabled, [aria-disabled="true"]');
+  const allowsScroll = () => getComputedStyle(element).touchAction !== 'none';
+  let pointerDownTimeStamp = -Infinity;
+  let scrollTimeStamp = -Infinity;
 
   /** @param {PointerEvent} event */
   function handlePointerDown(event) {
+    pointerDownTimeStamp = event.timeStamp;
     // On macOS, Control with the primary button opens the context menu.
     if (event.button !== 0 || event.ctrlKey || !isEnabled() || isRepeatedPress(event)) return;
-    const canScroll = event.pointerType !== 'mouse' && getComputedStyle(element).touchAction !== 'none';
-    if (canScroll) trackTouch(ownerDocument, event, beginPress);
-    else beginPress(event.timeStamp)?.commit();
+    const canScroll = event.pointerType !== 'mouse' && allowsScroll();
+    const hasScrolled = () => event.timeStamp - scrollTimeStamp < SCROLL_SETTLE_MS;
+    if (canScroll) trackTouch(ownerDocument, event, beginPress, hasScrolled);
+    else beginPress(getInputTimeMs(event))?.commit();
+  }
+
+  /**
+   * While one finger is in a scroll gesture, even with nothing to scroll, the others cause no pointer events.
+   * @param {TouchEvent} event
+   */
+  function handleTouchStart(event) {
+    if (event.touches.length < 2 || event.timeStamp - pointerDownTimeStamp <= MAX_EVENT_SKEW_MS) return;
+    if (isEnabled() && !allowsScroll()) beginPress(getInputTimeMs(event))?.commit();
   }
 
   /** @param {KeyboardEvent} event */
@@ -47,16 +68,23 @@ export function bindElement(element, keys, beginPress) {
     if (!isAnswerKey(event, element, keys) || !isEnabled()) return;
     // Suppresses the click that the browser would generate, also for a key that was held since before the prompt.
     event.preventDefault();
-    if (event.type === 'keydown' && !event.repeat && !isRepeatedPress(event)) beginPress(event.timeStamp)?.commit();
+    if (event.type === 'keydown' && !event.repeat && !isRepeatedPress(event))
+      beginPress(getInputTimeMs(event))?.commit();
   }
 
   /** @param {PointerEvent} event */
   function handleClick(event) {
     // Assistive technology activates an element without a pointer or key event.
-    if ((event.detail === 0 || event.pointerType === '') && isEnabled()) beginPress(event.timeStamp)?.commit();
+    if ((event.detail === 0 || event.pointerType === '') && isEnabled()) beginPress(getInputTimeMs(event))?.commit();
   }
 
   target.addEventListener('pointerdown', handlePointerDown, options);
+  target.addEventListener('touchstart', handleTouchStart, { ...options, passive: true });
+  // A scroll event does not leave its shadow tree.
+  for (const root of [ownerDocument, element.getRootNode()]) {
+    root.addEventListener('scroll', (event) => (scrollTimeStamp = event.timeStamp), { ...options, capture: true });
+  }
+  watchPresses(ownerDocument);
   target.addEventListener('click', handleClick, options);
   ownerDocument.addEventListener('keydown', handleKey, options);
   ownerDocument.addEventListener('keyup', handleKey, options);
@@ -73,7 +101,7 @@ function isAnswerKey(event, element, keys) {
   const [focused] = event.composedPath();
   const isActivationKey = ACTIVATION_KEYS.includes(event.key);
   if (focused === element && isActivationKey) return true;
-  if (focused instanceof HTMLElement) {
+  if (isElement(focused)) {
     if (focused.isContentEditable || focused.matches('input, textarea, select')) return false;
     if (isActivationKey && focused.matches(CONTROL_SELECTOR)) return false;
   }
@@ -85,9 +113,10 @@ function isAnswerKey(event, element, keys) {
  * @param {Document} ownerDocument
  * @param {PointerEvent} start
  * @param {BeginPress} beginPress
+ * @param {() => boolean} hasScrolled Whether anything scrolled during the touch or just before it.
  */
-function trackTouch(ownerDocument, start, beginPress) {
-  const press = beginPress(start.timeStamp);
+function trackTouch(ownerDocument, start, beginPress, hasScrolled) {
+  const press = beginPress(getInputTimeMs(start));
   if (!press) return;
   const controller = new AbortController();
   // A resting finger must not keep the room waiting for the pass.
@@ -99,12 +128,27 @@ function trackTouch(ownerDocument, start, beginPress) {
     const isSwipe = event.type === 'pointercancel' || computeDistancePx(start, event) > MAX_TAP_DISTANCE_PX;
     if (!isSwipe && event.type !== 'pointerup') return;
     controller.abort();
+    const commitPress = () => press.commit(Math.max(0, event.timeStamp - start.timeStamp - MAX_TAP_DURATION_MS));
+    if (!isSwipe && hasScrolled()) return runOnClick(ownerDocument, commitPress);
     clearTimeout(timer);
     if (isSwipe) press.release();
-    else press.commit(Math.max(0, event.timeStamp - start.timeStamp - MAX_TAP_DURATION_MS));
+    else commitPress();
   };
 
   for (const type of /** @type {const} */ (['pointermove', 'pointerup', 'pointercancel'])) {
     ownerDocument.addEventListener(type, handlePointerEvent, { capture: true, signal: controller.signal });
   }
+}
+
+/**
+ * Runs `callback` if the touch that has just ended causes a click. Browsers omit it for a touch that stopped a scroll.
+ * @param {Document} ownerDocument
+ * @param {() => void} callback
+ */
+function runOnClick(ownerDocument, callback) {
+  const controller = new AbortController();
+  const options = { capture: true, once: true, signal: controller.signal };
+  ownerDocument.addEventListener('click', callback, options);
+  ownerDocument.addEventListener('pointerdown', () => controller.abort(), options);
+  setTimeout(() => controller.abort(), MAX_TAP_DURATION_MS);
 }

@@ -19,12 +19,16 @@ const ATTEMPT_TIMEOUT_MS = 8000;
  */
 const ELECTION_WAIT_MS = 1000;
 const JOIN_MARGIN_MS = 1000;
+/** With one frozen node of three behind a load balancer, 8 attempts all reach it once in 6,561 reconnects. */
+const MAX_PARALLEL_ATTEMPT_COUNT = 8;
+const PARALLEL_ATTEMPT_INTERVAL_MS = 100;
 const REPLY_TIMEOUT_MS = 1500;
 const MAX_REPLY_TIMEOUT_DOUBLINGS = 3;
 const STANDBY_INTERVAL_MS = 5000;
 const SLOW_HANDSHAKE_MS = 600;
 
 const CLOSE_CODE_LEAVE = 1000;
+const CLOSE_CODE_TOO_LARGE = 1009;
 const CLOSE_CODE_SURPLUS = 4000;
 const CLOSE_CODE_UNAUTHORIZED = 4001;
 const CLOSE_CODE_TRY_NEXT_ENDPOINT = 4002;
@@ -126,6 +130,7 @@ export class ConnectionPool {
 
   /** Runs after every event and timer. */
   #applyPolicy() {
+    if (this.state === 'connecting' && this.#listener.isReplaced()) this.stop('replaced');
     if (this.isStopped) return;
     const healthyCount = this.#listHealthyConnections().length;
     if (healthyCount === 0 && !this.#isRecovering) {
@@ -149,10 +154,11 @@ export class ConnectionPool {
    * question, because the gateway that sent the prompt has the tightest bound on the answer.
    */
   #closeExpiredConnections() {
+    const nextTimeoutMs = 2 * this.#getAttemptTimeoutMs();
     for (const connection of this.#connections.filter((candidate) => this.#isOverdue(candidate))) {
       this.#preferredUntilMs = -Infinity;
       if (connection.isWelcomed) continue;
-      this.#singleEndpointTimeoutMs = 2 * this.#getAttemptTimeoutMs();
+      this.#singleEndpointTimeoutMs = nextTimeoutMs;
       this.#closeConnections((other) => other === connection);
     }
     if (!this.#isRecovering && this.#listener.isSettled()) this.#closeConnections(({ isMoving }) => isMoving);
@@ -193,6 +199,27 @@ export class ConnectionPool {
       this.#dialDueEndpoint();
     } else if (candidates.length > 0) {
       this.#dialTimer = setTimeout(() => this.#applyPolicy(), Math.ceil(Math.min(...delaysMs)));
+    } else if (this.#isRecovering && this.#endpoints.size === 1) {
+      this.#dialParallelAttempt();
+    }
+  }
+
+  /**
+   * A load balancer may have passed the attempts to a frozen node, and a slow link has no time to wait for their
+   * timeout. They share one deadline, because a browser may queue each handshake behind the first.
+   */
+  #dialParallelAttempt() {
+    const attempts = this.#connections.filter(({ isWelcomed }) => !isWelcomed);
+    const nowMs = performance.now();
+    if (nowMs < this.#preferredUntilMs || nowMs >= this.#staggerEndMs || this.#staggerEndMs === Infinity) return;
+    if (attempts.length >= MAX_PARALLEL_ATTEMPT_COUNT || attempts.some(({ isOpen }) => isOpen)) return;
+    const [{ endpoint, dialedAtMs, overdueAtMs }] = attempts;
+    const delayMs = dialedAtMs + attempts.length * PARALLEL_ATTEMPT_INTERVAL_MS - nowMs;
+    if (delayMs > 0) {
+      this.#dialTimer = setTimeout(() => this.#applyPolicy(), Math.ceil(delayMs));
+    } else {
+      this.#openConnection(endpoint, overdueAtMs - nowMs);
+      this.#dialParallelAttempt();
     }
   }
 
@@ -207,9 +234,17 @@ export class ConnectionPool {
     this.#nextDialAtMs = this.#isFastLink ? this.#staggerEndMs : performance.now() + intervalMs;
     this.#nextStandbyAtMs = performance.now() + STANDBY_INTERVAL_MS * jitter;
     this.#endpoints.recordDial(endpoint, jitter);
+    this.#openConnection(endpoint, this.#getAttemptTimeoutMs());
+  }
+
+  /**
+   * @param {string} endpoint
+   * @param {number} timeoutMs
+   */
+  #openConnection(endpoint, timeoutMs) {
     this.#clearPings();
     /** @type {Connection} */
-    const connection = new Connection(endpoint, this.#getAttemptTimeoutMs(), this.#prober, {
+    const connection = new Connection(endpoint, timeoutMs, this.#prober, {
       getReplyTimeoutMs: () => this.#getReplyTimeoutMs(),
       onOpen: () => {
         this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
@@ -281,9 +316,13 @@ export class ConnectionPool {
     }
     this.#connections = this.#connections.filter((other) => other !== connection);
     if (!connection.isOpen) this.#prober.recordFailure(connection.endpoint);
-    if (code === CLOSE_CODE_UNAUTHORIZED) {
+    // Only its token can make a join too large.
+    const isRefused = code === CLOSE_CODE_UNAUTHORIZED || (code === CLOSE_CODE_TOO_LARGE && !connection.isWelcomed);
+    const isRemoval = REMOVAL_REASONS.includes(reason);
+    const isTokenRenewed = connection.token !== undefined && connection.token !== this.#listener.createJoin().token;
+    if (isRefused && (isRemoval || !isTokenRenewed)) {
       this.closeReason = reason;
-      this.stop(REMOVAL_REASONS.includes(reason) ? 'removed' : 'unauthorized');
+      this.stop(isRemoval ? 'removed' : 'unauthorized');
     }
     if (code === CLOSE_CODE_REPLACED) this.stop('replaced');
     this.#handleLoss();

@@ -19,6 +19,8 @@ export class Connection {
   dialedAtMs = performance.now();
   isOpen = false;
   isWelcomed = false;
+  /** @type {string | undefined} The token of the join, once that is sent. */
+  token;
   /** Whether the server has asked the session to join another node. */
   isMoving = false;
   /** The first ping since the session's last dial or open question. */
@@ -81,6 +83,7 @@ export class Connection {
   send(message) {
     if (this.#socket?.readyState !== WebSocket.OPEN) return;
     this.#socket.send(JSON.stringify(message));
+    if (message.type === 'join') this.token = message.token;
     if (message.type === 'answer' && !this.#replyDeadlinesMs.has(message.question)) {
       this.#replyDeadlinesMs.set(message.question, performance.now() + this.#getReplyTimeoutMs());
       this.overdueAtMs = Math.min(this.overdueAtMs, this.getReplyDeadlineMs());

@@ -10,8 +10,22 @@ export const CONTROL_SELECTOR = 'button, a[href], summary, [role="button"]';
 let firstPress;
 
 // A press can create the elements that are then bound, so it is recorded before any binding exists.
-globalThis.document?.addEventListener('pointerdown', recordPress, true);
-globalThis.document?.addEventListener('keydown', recordPress, true);
+if (globalThis.document) watchPresses(document);
+
+/** @param {Document} ownerDocument A repeated call for it has no effect. */
+export function watchPresses(ownerDocument) {
+  ownerDocument.addEventListener('pointerdown', recordPress, true);
+  ownerDocument.addEventListener('keydown', recordPress, true);
+}
+
+/**
+ * Unlike `instanceof`, this accepts the elements of other windows.
+ * @param {EventTarget} target
+ * @returns {target is HTMLElement}
+ */
+export function isElement(target) {
+  return 'nodeType' in target && target.nodeType === Node.ELEMENT_NODE;
+}
 
 /**
  * Returns whether `event` repeats the press of another control, which the first press has replaced on the screen.
@@ -20,6 +34,7 @@ globalThis.document?.addEventListener('keydown', recordPress, true);
 export function isRepeatedPress(event) {
   if (!firstPress || event.composedPath().includes(firstPress.control)) return false;
   const first = firstPress.event;
+  if (event.view !== first.view) return false;
   if (event.timeStamp - first.timeStamp > MAX_INTERVAL_MS || firstPress.control.getClientRects().length > 0)
     return false;
   if ('key' in first) return 'key' in event && event.key === first.key;
@@ -36,6 +51,9 @@ export function computeDistancePx(first, second) {
 
 /** @param {PressEvent} event */
 function recordPress(event) {
-  const control = event.composedPath().find((target) => target instanceof Element && target.matches(CONTROL_SELECTOR));
-  if (control instanceof Element && !isRepeatedPress(event)) firstPress = { event, control };
+  const control = event
+    .composedPath()
+    .filter(isElement)
+    .find((target) => target.matches(CONTROL_SELECTOR));
+  if (control && !isRepeatedPress(event)) firstPress = { event, control };
 }

@@ -4,6 +4,7 @@ import { checkSealedFile, checkSecureContext, MAX_FILE_BYTES } from './sealed-me
 const STALL_TIMEOUT_MS = 10_000;
 const MIN_RETRY_DELAY_MS = 500;
 const MAX_RETRY_DELAY_MS = 8000;
+const MAX_RETAINED_FILE_COUNT = 16;
 
 /**
  * @typedef {object} PreloadStatus
@@ -20,6 +21,8 @@ export class MediaLoader {
   #announcedUrls = [];
   /** @type {string[]} The file of the latest prompt, which need not be announced. */
   #promptUrls = [];
+  /** @type {string[]} Loaded files that left the list since the last request. A list can overtake an earlier prompt. */
+  #retainedUrls = [];
   #reportStatus;
 
   /** @param {(status: PreloadStatus) => void} reportStatus */
@@ -29,6 +32,9 @@ export class MediaLoader {
 
   /** @param {string[]} urls */
   setAnnouncedUrls(urls) {
+    this.#retainedUrls = [...this.#announcedUrls, ...this.#retainedUrls]
+      .filter((url) => !urls.includes(url) && this.#downloads.get(url)?.state === 'loaded')
+      .slice(0, MAX_RETAINED_FILE_COUNT);
     this.#announcedUrls = [...urls];
     this.#handleChange();
   }
@@ -39,6 +45,7 @@ export class MediaLoader {
    */
   requestFile(url) {
     this.#promptUrls = [url];
+    this.#retainedUrls = [];
     const download = this.#getDownload(url);
     download.startAttempt();
     this.#updateDownloads();
@@ -46,7 +53,7 @@ export class MediaLoader {
   }
 
   stop() {
-    this.#announcedUrls = this.#promptUrls = [];
+    this.#announcedUrls = this.#promptUrls = this.#retainedUrls = [];
     this.#updateDownloads();
   }
 
@@ -60,7 +67,7 @@ export class MediaLoader {
   #updateDownloads() {
     const urls = [...this.#promptUrls, ...this.#announcedUrls];
     for (const [url, download] of this.#downloads) {
-      if (urls.includes(url)) continue;
+      if (urls.includes(url) || this.#retainedUrls.includes(url)) continue;
       download.cancel();
       this.#downloads.delete(url);
     }

@@ -113,9 +113,9 @@ export class MediaPresenter {
     element.src = objectUrl;
     await element.decode();
     if (current !== this.#current) return undefined;
-    const decodedAtMs = performance.now();
     this.#emitEvent('media', { question: current.question, state: 'ready', element });
-    return Math.max(decodedAtMs, await new Promise(requestAnimationFrame));
+    await new Promise(requestAnimationFrame);
+    return performance.now();
   }
 
   /** @param {string} objectUrl */

@@ -1,7 +1,8 @@
 import { bindElement } from './answer-binding.js';
 import { EndpointList } from './endpoint-list.js';
+import { getInputTimeMs } from './input-time.js';
 import { Session } from './session.js';
-import { checkChoice, checkEndpoints, checkInputEvent, checkStandbyMode, checkToken } from './validation.js';
+import { checkChoice, checkEndpoints, checkInputTime, checkStandbyMode, checkToken } from './validation.js';
 /** @import { ConnectionState, StandbyMode } from './connection-pool.js' */
 /** @import { RoundSummary } from './round-summary.js' */
 /** @import { PlayerEvents, SessionOptions } from './session.js' */
@@ -105,9 +106,10 @@ export class Player {
    * @returns {boolean} `false` if no question is displayed, the player may not answer (again), or the cutoff has passed.
    */
   answer(inputEvent, choice) {
-    checkInputEvent(inputEvent);
+    const inputAtMs = getInputTimeMs(inputEvent);
+    checkInputTime(inputAtMs);
     if (choice !== undefined) checkChoice(choice);
-    return this.#session.round?.beginPress(inputEvent.timeStamp, choice)?.commit() ?? false;
+    return this.#session.round?.beginPress(inputAtMs, choice)?.commit() ?? false;
   }
 
   /**

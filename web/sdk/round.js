@@ -49,7 +49,6 @@ export class Round {
   #isOpen;
   /** @type {Set<Press>} */
   #pendingPresses = new Set();
-  #receivedAtMs = performance.now();
   #latestDisplayAtMs = Infinity;
   /** @type {{atMs: number, stopwatch: Stopwatch} | undefined} */
   #display;
@@ -77,21 +76,38 @@ export class Round {
    */
   start(mediaDisplay) {
     if (!this.#isOpen) return;
+    const writtenAtMs = performance.now();
     if (this.#previous?.submission) {
       this.#submit(this.#previous.submission);
     } else if (mediaDisplay) {
-      const latestAtMs = (this.#latestDisplayAtMs = this.#receivedAtMs + MAX_MEDIA_DELAY_MS);
-      mediaDisplay.then((displayedAtMs = latestAtMs) => {
-        if (displayedAtMs < latestAtMs) this.#startStopwatch(displayedAtMs);
+      this.#setLatestDisplay(writtenAtMs + MAX_MEDIA_DELAY_MS);
+      mediaDisplay.then((displayedAtMs = Infinity) => {
+        if (displayedAtMs < this.#latestDisplayAtMs) this.#startStopwatch(displayedAtMs);
       });
-      this.#timer = setTimeout(() => this.#startStopwatch(latestAtMs), latestAtMs - performance.now());
     } else if (document.hidden) {
-      this.#startStopwatch(this.#receivedAtMs);
+      this.#startStopwatch(writtenAtMs);
     } else {
-      // A frame's timestamp is its vsync time, which can precede the task that received the prompt.
-      requestAnimationFrame((frameAtMs) => this.#startStopwatch(Math.max(frameAtMs, this.#receivedAtMs)));
-      this.#timer = setTimeout(() => this.#startStopwatch(this.#receivedAtMs), ANIMATION_FRAME_TIMEOUT_MS);
+      // A frame's timestamp is its vsync time, which precedes any script that delayed the frame.
+      requestAnimationFrame(() => this.#startStopwatch(performance.now()));
+      this.#timer = setTimeout(() => this.#startStopwatch(writtenAtMs), ANIMATION_FRAME_TIMEOUT_MS);
     }
+  }
+
+  /**
+   * Excludes the page's rendering of the media, which has just ended, from `MAX_MEDIA_DELAY_MS`.
+   * @param {number} startedAtMs
+   */
+  excludeMediaRendering(startedAtMs) {
+    if (!this.#isOpen || this.#display || this.#latestDisplayAtMs === Infinity) return;
+    if (startedAtMs < this.#latestDisplayAtMs)
+      this.#setLatestDisplay(this.#latestDisplayAtMs + performance.now() - startedAtMs);
+  }
+
+  /** @param {number} latestAtMs */
+  #setLatestDisplay(latestAtMs) {
+    this.#latestDisplayAtMs = latestAtMs;
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.#startStopwatch(latestAtMs), latestAtMs - performance.now());
   }
 
   /**
@@ -203,16 +219,16 @@ export class Round {
   }
 
   /**
-   * `elapsed_us` omits the repeated prompt's own delay, so a reload on a link that became slower would gain time. The
-   * earlier session's origin closes that gap.
+   * `elapsed_us` includes the first prompt's delay and omits the repeated prompt's. So the earlier session's origin
+   * replaces it, unless the wall clock has stepped.
    * @param {number} displayedAtMs
    */
   #getInitialElapsedMs(displayedAtMs) {
     const serverElapsedMs = (this.#prompt.elapsed_us ?? 0) / 1000;
     if (this.#previous?.originEpochMs === undefined) return serverElapsedMs;
     const localElapsedMs = new Stopwatch(displayedAtMs).getOriginEpochMs() - this.#previous.originEpochMs;
-    const isClockStep = localElapsedMs - serverElapsedMs > MAX_WALL_CLOCK_CORRECTION_MS;
-    return isClockStep ? serverElapsedMs : Math.max(serverElapsedMs, localElapsedMs);
+    const isClockStep = localElapsedMs < 0 || localElapsedMs - serverElapsedMs > MAX_WALL_CLOCK_CORRECTION_MS;
+    return isClockStep ? serverElapsedMs : localElapsedMs;
   }
 
   #getTimeToCutoffMs() {

@@ -56,9 +56,7 @@ export class SeatStore {
    * @param {RoundSnapshot | undefined} round
    */
   #writeRecord(sessionId, round) {
-    /** @type {SeatRecord} */
-    const record = { savedAtEpochMs: Date.now(), sessionId, round };
-    accessStorage((storage) => storage.setItem(this.#key, JSON.stringify(record)));
+    writeRecord(this.#key, { sessionId, round });
   }
 }
 
@@ -67,12 +65,37 @@ export class SeatStore {
  * @param {string} token
  */
 export function mayHaveSeat(token) {
+  const claims = readClaims(token);
+  return claims !== undefined && readRecord(formatKey(claims.room_id, claims.sub)) !== null;
+}
+
+/**
+ * Records that `sessionId` is the last session that this browser has started for the player of `token`. The server
+ * cannot order sessions that it has not welcomed, because each keeps replacing its attempts.
+ * @param {string} token
+ * @param {string} sessionId
+ * @returns {() => boolean} Returns whether a later session has started.
+ */
+export function recordSessionStart(token, sessionId) {
+  const claims = readClaims(token);
+  if (!claims || claims.role === 'spectator') return () => false;
+  const key = formatKey(`start:${claims.room_id}`, claims.sub);
+  writeRecord(key, { sessionId });
+  // Full storage keeps the ID of an earlier session.
+  const isRecorded = readRecord(key)?.sessionId === sessionId;
+  return () => isRecorded && (readRecord(key)?.sessionId ?? sessionId) !== sessionId;
+}
+
+/**
+ * @param {string} token
+ * @returns {{room_id: string, sub: string, role?: string} | undefined}
+ */
+function readClaims(token) {
   try {
     const payload = atob(token.split('.')[1].replace(/-/g, '+').replace(/_/g, '/'));
-    const claims = JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (byte) => byte.charCodeAt(0))));
-    return readRecord(formatKey(claims.room_id, claims.sub)) !== null;
+    return JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (byte) => byte.charCodeAt(0)))) ?? undefined;
   } catch {
-    return false; // The server reports a malformed token.
+    return undefined; // The server reports a malformed token.
   }
 }
 
@@ -90,6 +113,14 @@ function formatKey(roomId, playerId) {
  */
 function readRecord(key) {
   return accessStorage((storage) => JSON.parse(storage.getItem(key) ?? 'null'));
+}
+
+/**
+ * @param {string} key
+ * @param {Omit<SeatRecord, 'savedAtEpochMs'>} fields
+ */
+function writeRecord(key, fields) {
+  accessStorage((storage) => storage.setItem(key, JSON.stringify({ savedAtEpochMs: Date.now(), ...fields })));
 }
 
 function deleteExpiredRecords() {

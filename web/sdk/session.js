@@ -3,7 +3,7 @@ import { MediaPresenter } from './media-presenter.js';
 import { Outbox } from './outbox.js';
 import { Round } from './round.js';
 import { updateSummary } from './round-summary.js';
-import { mayHaveSeat, SeatStore } from './seat-store.js';
+import { mayHaveSeat, recordSessionStart, SeatStore } from './seat-store.js';
 /** @import { ConnectionState, FinalState, StandbyMode } from './connection-pool.js' */
 /** @import { EndpointList } from './endpoint-list.js' */
 /** @import { PreloadStatus } from './media-loader.js' */
@@ -11,8 +11,6 @@ import { mayHaveSeat, SeatStore } from './seat-store.js';
 /** @import { PassEvent } from './round.js' */
 /** @import { RoundSummary } from './round-summary.js' */
 /** @import * as Messages from './messages.js' */
-
-const DEDUPLICATION_WINDOW_SIZE = 32;
 
 /**
  * @typedef {object} SessionOptions
@@ -59,19 +57,27 @@ export class Session {
   #lastRuledQuestion = 0;
   /** @type {Map<number, number>} The highest `judgement_count` of each judged question. */
   #judgementCounts = new Map();
-  /** @type {string[]} */
-  #recentEventKeys = [];
+  /** @type {Set<string>} Never pruned, because a stalled connection can deliver frames of any age. */
+  #emittedEventKeys = new Set();
 
   /** @param {SessionOptions} options */
   constructor({ endpoints, standby, getToken, emitEvent }) {
     this.#emitEvent = emitEvent;
-    this.#media = new MediaPresenter(emitEvent, (message) => this.#pool.send(message));
+    this.#media = new MediaPresenter(
+      (name, payload) => {
+        const startedAtMs = performance.now();
+        emitEvent(name, payload);
+        if (name === 'media') this.round?.excludeMediaRendering(startedAtMs);
+      },
+      (message) => this.#pool.send(message),
+    );
+    const hasLaterStart = recordSessionStart(getToken(), this.#sessionId);
     this.#pool = new ConnectionPool(
       endpoints,
       standby,
       {
         createJoin: () => ({ type: 'join', token: getToken(), session_id: this.#sessionId }),
-        isReplaced: () => this.#store?.isReplaced() ?? false,
+        isReplaced: () => this.#store?.isReplaced() ?? hasLaterStart(),
         isSettled: () => this.#outbox.isEmpty() && (this.round?.question ?? 0) <= this.#lastRuledQuestion,
         onMessage: (message) => this.#handleMessage(message),
         onStateChange: (state) => this.#handleStateChange(state),
@@ -210,8 +216,8 @@ export class Session {
   #handleDecision(message) {
     this.#findRound(message.question)?.close();
     const key = `${message.type}:${message.question}`;
-    if (this.#recentEventKeys.includes(key)) return;
-    this.#recentEventKeys = [...this.#recentEventKeys, key].slice(-DEDUPLICATION_WINDOW_SIZE);
+    if (this.#emittedEventKeys.has(key)) return;
+    this.#emittedEventKeys.add(key);
     this.summary = updateSummary(this.summary, message);
     this.#emitEvent(message.type, message);
   }

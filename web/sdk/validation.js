@@ -29,9 +29,8 @@ export function checkKeys(keys) {
   }
 }
 
-/** @param {{timeStamp: number}} inputEvent */
-export function checkInputEvent(inputEvent) {
-  const timeStamp = inputEvent?.timeStamp;
+/** @param {number} timeStamp */
+export function checkInputTime(timeStamp) {
   if (!Number.isFinite(timeStamp) || timeStamp > performance.now() + MAX_TIMESTAMP_LEAD_MS) {
     throw new TypeError(`inputEvent.timeStamp must be a past performance.now() time, but is ${timeStamp}`);
   }

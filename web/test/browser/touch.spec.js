@@ -125,3 +125,30 @@ test('the buzzer answers before the finger lifts', async ({ room }) => {
   expect((await room.waitForRuling()).winner).toBe('ada');
   await phone.touchscreen.touchEnd();
 });
+
+test('a tap on the buzzer counts while a resting thumb has slipped', async ({ room, browserName }) => {
+  test.skip(browserName !== 'chromium', 'Only Chromium turns scripted touches into gestures.');
+  const thumb = await phone.touchscreen.touchStart(5, 400);
+  for (const y of [390, 380, 370]) await thumb.move(5, y);
+  await room.openQuestion({ answer_window_ms: 10_000 });
+  const { x, y } = await waitForControl('.buzzer');
+  await (await phone.touchscreen.touchStart(x, y)).end();
+
+  expect((await room.waitForRuling()).winner).toBe('ada');
+});
+
+test('a touch during a scroll answers only if the browser generates a click', async ({ room }) => {
+  await room.openQuestion(LONG_QUESTION);
+  await waitForControl();
+  // These are the events of a touch that stops a fling. A real fling depends on the machine's load.
+  await phone.$eval('.choice', (element) => {
+    document.dispatchEvent(new Event('scroll'));
+    for (const type of ['pointerdown', 'pointerup']) {
+      element.dispatchEvent(new PointerEvent(type, { pointerType: 'touch', bubbles: true }));
+    }
+  });
+  await phone.evaluate(() => addEventListener('pointerdown', () => document.dispatchEvent(new Event('scroll'))));
+  await tapLastChoice();
+
+  expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'Eight' }]);
+});

@@ -141,3 +141,30 @@ test('names the cause outside a secure context', async (context) => {
   socket.deliverPrompt({ prompt: { sealed_media: { url: FIRST_URL, key: IMAGE.key } } });
   assert.match(`${(await waitForEvent(player, 'media')).error}`, /secure context/);
 });
+
+test('keeps a preloaded file if the next list overtakes its prompt', async (context) => {
+  const { requests, player, socket } = joinPlayer(context);
+  socket.deliver({ type: 'media', revision: 1, urls: [FIRST_URL] });
+  requests[0].respond(IMAGE.bytes);
+  await waitForEvent(player, 'preload');
+  socket.deliver({ type: 'media', revision: 2, urls: [SECOND_URL] });
+  socket.deliverPrompt({ prompt: { sealed_media: { url: FIRST_URL, key: IMAGE.key } } });
+  assert.equal((await waitForEvent(player, 'media')).state, 'ready');
+  assert.equal(requests.length, 2);
+});
+
+test('excludes the time for which the prompt and media listeners render', async (context) => {
+  const { browser, requests, player, socket, events } = joinPlayer(context);
+  socket.deliver({ type: 'media', revision: 1, urls: [FIRST_URL] });
+  requests[0].respond(IMAGE.bytes);
+  await waitForEvent(player, 'preload');
+  player.on('prompt', () => (browser.monotonicMs += 150));
+  player.on('media', () => (browser.monotonicMs += 150));
+  socket.deliverPrompt({ prompt: { sealed_media: { url: FIRST_URL, key: IMAGE.key } } });
+  await waitForEvent(player, 'media');
+  browser.renderFrame(browser.monotonicMs - 140);
+  await new Promise(setImmediate);
+  browser.advanceTime(300);
+  player.answer(browser.createInputEvent());
+  assert.equal(events.answer[0].reaction_us, 300_000);
+});

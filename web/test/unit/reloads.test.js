@@ -4,12 +4,12 @@ import { joinRoom } from '../../sdk/index.js';
 import { FakeBrowser } from './fake-browser.js';
 
 for (const { condition, elapsedUs, stepMs, expectedUs } of [
-  { condition: 'elapsed_us exceeds the local time', elapsedUs: 2_100_000, stepMs: 0, expectedUs: 2_250_000 },
+  { condition: 'the first prompt was delayed', elapsedUs: 5_800_000, stepMs: 0, expectedUs: 2_150_000 },
   { condition: 'the local time exceeds elapsed_us', elapsedUs: 1_200_000, stepMs: 0, expectedUs: 2_150_000 },
   { condition: 'the wall clock stepped by +1 h', elapsedUs: 2_000_000, stepMs: 3_600_000, expectedUs: 2_150_000 },
   { condition: 'the wall clock stepped by -1 h', elapsedUs: 2_000_000, stepMs: -3_600_000, expectedUs: 2_150_000 },
 ]) {
-  test(`a reload after 2 s gains no time if ${condition}`, (context) => {
+  test(`a reload after 2 s continues from the first display if ${condition}`, (context) => {
     const browser = new FakeBrowser(context);
     const firstSession = browser.startRound();
     browser.advanceTime(2000);
@@ -102,4 +102,18 @@ test('deletes only its own expired storage records', (context) => {
   browser.storage.setItem('fairbuzz:seat:v1:old:ada', JSON.stringify({ savedAtEpochMs: Date.now() - 25 * 3_600_000 }));
   browser.joinPlayer();
   assert.deepEqual(Object.keys(browser.storage), ['application', 'fairbuzz:seat:v1:room:ada']);
+});
+
+test('a tab without a welcome stops when a newer tab starts, and a welcomed tab continues', (context) => {
+  const browser = new FakeBrowser(context);
+  const token = `header.${btoa(JSON.stringify({ room_id: 'room', sub: 'ada' }))}.signature`;
+  const welcomedTab = browser.joinPlayer({ token });
+  const olderTab = joinRoom({ token, endpoints: ['ws://n1.test/v1/play'] });
+  const newerTab = joinRoom({ token, endpoints: ['ws://n1.test/v1/play'] });
+  browser.advanceTime(100);
+  welcomedTab.socket.closeFromServer();
+  assert.deepEqual(
+    [welcomedTab.player.state, olderTab.state, newerTab.state],
+    ['reconnecting', 'replaced', 'connecting'],
+  );
 });

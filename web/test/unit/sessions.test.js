@@ -103,3 +103,33 @@ test('a spectator reconnects after another tab joined with its token, and replac
     assert.deepEqual([player.state, events.welcome.length], ['connected', 1]);
   }
 });
+
+test('joins again if the refused token has been renewed meanwhile', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket } = browser.joinPlayer();
+  socket.closeFromServer(4002);
+  browser.getLastSocket().completeHandshake();
+  player.setToken('renewed');
+  browser.getLastSocket().closeFromServer(4001, 'token_expired');
+  assert.equal(player.state, 'reconnecting');
+  browser.getLastSocket().completeHandshake();
+  assert.equal(browser.getLastSocket().getSent('join')[0].token, 'renewed');
+  browser.getLastSocket().closeFromServer(4001, 'token_expired');
+  assert.equal(player.state, 'unauthorized');
+});
+
+test('ends as unauthorized if the join exceeds the frame limit', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket } = browser.joinPlayer();
+  socket.closeFromServer(1009);
+  browser.getLastSocket().completeHandshake();
+  browser.getLastSocket().closeFromServer(1009);
+  assert.equal(player.state, 'unauthorized');
+});
+
+test('emits no ruling again, however old its copy is', (context) => {
+  const { socket, events } = new FakeBrowser(context).joinPlayer();
+  for (let question = 1; question <= 100; question++) socket.deliverRuling(question);
+  socket.deliverRuling(1);
+  assert.equal(events.ruling.length, 100);
+});

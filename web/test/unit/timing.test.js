@@ -147,3 +147,27 @@ test('rejects invalid arguments and leaves the question open', (context) => {
   assert.throws(() => player.answer(browser.createInputEvent(), '\ud83c'), /unpaired surrogate/);
   assert.equal(player.answer(browser.createInputEvent(), '🎉'.repeat(32)), true);
 });
+
+test('excludes the time for which the prompt listener renders', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket, events } = browser.joinPlayer();
+  player.on('prompt', () => (browser.monotonicMs += 150));
+  socket.deliverPrompt();
+  browser.renderFrame(browser.monotonicMs - 140);
+  assert.equal(player.answer(browser.createInputEvent(20)), false);
+  browser.advanceTime(200);
+  player.answer(browser.createInputEvent());
+  assert.equal(events.answer[0].reaction_us, 200_000);
+});
+
+for (const offsetMs of [-284, 3000]) {
+  test(`converts the timestamp of a window whose clock differs by ${offsetMs} ms`, (context) => {
+    const browser = new FakeBrowser(context);
+    const { player, events } = browser.startRound();
+    browser.advanceTime(511);
+    const view = { performance: { now: () => browser.monotonicMs + offsetMs } };
+    const inputEvent = { timeStamp: view.performance.now() - 11, view };
+    player.answer(inputEvent);
+    assert.equal(events.answer[0].reaction_us, 500_000);
+  });
+}

@@ -104,7 +104,7 @@ final class OkHttpDialer {
     }
 
     /** Records the latest unconnected socket, which is the only kind that OkHttp requests. */
-    private static final class RecordingSocketFactory extends SocketFactory {
+    static final class RecordingSocketFactory extends SocketFactory {
         private final SocketFactory delegate;
         private volatile @Nullable Socket latestSocket;
 
@@ -120,6 +120,8 @@ final class OkHttpDialer {
         @Override
         public Socket createSocket() throws IOException {
             Socket socket = delegate.createSocket();
+            // Otherwise an answer waits for the acknowledgement of the frame before it.
+            socket.setTcpNoDelay(true);
             latestSocket = socket;
             return socket;
         }

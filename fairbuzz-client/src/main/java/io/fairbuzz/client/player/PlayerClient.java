@@ -5,6 +5,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollEventLoopGroup;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
@@ -35,7 +36,10 @@ public final class PlayerClient extends AbstractPlayerClient {
 
     @Override
     public void close() {
-        eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        Future<?> termination = eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        if (!eventLoop.inEventLoop()) {
+            termination.awaitUninterruptibly();
+        }
     }
 
     private static EventLoop createEventLoop() {

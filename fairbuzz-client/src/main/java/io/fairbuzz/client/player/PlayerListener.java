@@ -2,7 +2,7 @@ package io.fairbuzz.client.player;
 
 import io.fairbuzz.protocol.player.ServerMessage;
 
-/** The events of a {@link PlayerSession}. A callback may call the session. */
+/** The events of a {@link PlayerSession}. A callback may call the session. An exception from it is logged and ignored. */
 public interface PlayerListener {
     /** Called for each connection that joins. */
     default void onWelcome(PlayerSession session, ServerMessage.Welcome welcome) {}

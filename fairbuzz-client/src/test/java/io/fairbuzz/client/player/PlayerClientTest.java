@@ -15,7 +15,10 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import javax.net.SocketFactory;
 import okhttp3.OkHttpClient;
 import okhttp3.WebSocket;
 import okhttp3.WebSocketListener;
@@ -87,6 +90,23 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
         enqueueClose(CloseCodes.INVALID_TOKEN);
         client.joinRoom("token", List.of(endpoint), this);
         assertThat(events.take()).isEqualTo("session end 4001 banned");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void closeReturnsOnTheThreadOfTheListeners(Transport transport) throws Exception {
+        startServerAndClient(transport, "127.0.0.1");
+        AbstractPlayerClient closedClient = client;
+        client = new PlayerClient();
+        CompletableFuture.runAsync(closedClient::close, closedClient).get(10, TimeUnit.SECONDS);
+    }
+
+    @Test
+    void okHttpDisablesNaglesAlgorithm() throws Exception {
+        client = new OkHttpPlayerClient(new OkHttpClient());
+        try (Socket socket = new OkHttpDialer.RecordingSocketFactory(SocketFactory.getDefault()).createSocket()) {
+            assertThat(socket.getTcpNoDelay()).isTrue();
+        }
     }
 
     @ParameterizedTest

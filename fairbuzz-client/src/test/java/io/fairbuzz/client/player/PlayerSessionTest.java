@@ -54,7 +54,7 @@ class PlayerSessionTest implements PlayerListener {
     @ParameterizedTest
     @CsvSource({"2000, 2300", "30000, 30300", "250, 300", "3600000, 300", "-2000, 300"})
     void addsDeviceSleepButNoClockStep(long wallClockGainMillis, long expectedReactionMillis) {
-        first.receivePrompt(1, "first", 0);
+        first.listener.onMessage(new ServerMessage.Prompt(1, "first", "1", 60_000, 0, true));
         environment.advanceMillis(300);
         environment.wallClockOffsetMicros += wallClockGainMillis * 1000;
         session.submitAnswer(1, null);
@@ -96,10 +96,10 @@ class PlayerSessionTest implements PlayerListener {
     }
 
     @Test
-    void passesJustAfterTheInclusiveCutoff() {
+    void passes25MillisAfterTheCutoff() {
         first.receivePrompt(1, "first", 0);
         first.listener.onMessage(new ServerMessage.Cutoff(1, 400_000));
-        environment.advanceMillis(400);
+        environment.advanceMillis(424);
         assertThat(first.listSubmissions()).isEmpty();
         environment.advanceMillis(1);
         assertThat(first.listSubmissions()).containsExactly(new Pass(1));
@@ -107,6 +107,45 @@ class PlayerSessionTest implements PlayerListener {
         first.listener.onClose(Connection.ABNORMAL_CLOSURE);
         assertThat(environment.getLastConnection().completeJoin().listSubmissions())
                 .containsExactly(new Pass(1));
+    }
+
+    @Test
+    void submitsATimelyPressThatIsDispatchedAfterTheCutoff() {
+        first.receivePrompt(1, "first", 0);
+        environment.advanceMillis(610);
+        assertThat(session.submitAnswer(1, 595_000, null)).isTrue();
+    }
+
+    @Test
+    void passesForAPressAfterTheCutoff() {
+        first.receivePrompt(1, "first", 0);
+        environment.advanceMillis(610);
+        assertThat(session.submitAnswer(1, null)).isFalse();
+        assertThat(first.listSubmissions()).containsExactly(new Pass(1));
+    }
+
+    @Test
+    void listenerExceptionDoesNotAffectTheSession() {
+        PlayerListener listener = new PlayerListener() {
+            @Override
+            public void onPrompt(PlayerSession session, ServerMessage.Prompt prompt) {
+                throw new IllegalStateException("thrown by the test");
+            }
+        };
+        new PlayerSession(JOIN, ENDPOINTS, environment, environment, listener).start();
+        FakeConnection connection = environment.getLastConnection().completeJoin();
+        connection.receivePrompt(1, "first", 0);
+        environment.advanceMillis(700);
+        assertThat(connection.listSubmissions()).containsExactly(new Pass(1));
+    }
+
+    @Test
+    void stopsIfTheJoinExceedsTheFrameLimit() {
+        first.listener.onClose(Connection.ABNORMAL_CLOSURE);
+        environment.getLastConnection().completeHandshake();
+        environment.getLastConnection().listener.onClose(1009);
+        environment.advanceMillis(5000);
+        assertThat(environment.connections).hasSize(2);
     }
 
     @Test
