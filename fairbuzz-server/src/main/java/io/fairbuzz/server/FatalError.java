@@ -13,6 +13,7 @@ public final class FatalError {
     public static void halt(String message, @Nullable Throwable cause) {
         try {
             LoggerFactory.getLogger(FatalError.class).error("FATAL, stopping this node: {}", message, cause);
+            LogOutput.flushBeforeExit();
         } finally {
             Runtime.getRuntime().halt(EXIT_CODE);
         }
