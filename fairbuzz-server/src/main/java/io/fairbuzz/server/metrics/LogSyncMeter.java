@@ -1,5 +1,6 @@
 package io.fairbuzz.server.metrics;
 
+import io.fairbuzz.server.storage.StallWatchdog;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 
@@ -26,7 +27,7 @@ public final class LogSyncMeter {
 
     /**
      * Returns the lower mean of the last two intervals between calls that had writes, so that one stall does not count.
-     * Returns 0 after a minute without a write.
+     * Returns 0 after a minute without a write. A disk access that has not returned counts with its age.
      */
     public synchronized int measureSyncMillis(long nowMillis) {
         TimerTotal total = TimerTotal.readTotal(timer);
@@ -36,8 +37,9 @@ public final class LogSyncMeter {
             lastTotal = total;
             sampledAtMillis = nowMillis;
         }
-        return nowMillis - sampledAtMillis <= MAX_SAMPLE_AGE_MILLIS
+        int completedMillis = nowMillis - sampledAtMillis <= MAX_SAMPLE_AGE_MILLIS
                 ? (int) Math.min(meanMillis, previousMeanMillis)
                 : 0;
+        return Math.max(completedMillis, StallWatchdog.INSTANCE.getStallMillis());
     }
 }

@@ -59,7 +59,9 @@ final class ChecksummedSnapshotStorage extends LocalSnapshotStorage {
     @Override
     public synchronized @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions copierOptions) {
         closeInstalledReader();
-        copier = super.startToCopyFrom(uri, copierOptions);
+        copier = new SnapshotDownload(
+                this, SnapshotDownload.createSource(uri, copierOptions.getRaftClientService()), onFatalError);
+        copier.start();
         return copier;
     }
 
@@ -133,6 +135,12 @@ final class ChecksummedSnapshotStorage extends LocalSnapshotStorage {
         return Directories.listFiles(directory).stream()
                 .filter(path -> path.getFileName().toString().startsWith(Snapshot.JRAFT_SNAPSHOT_PREFIX))
                 .toList();
+    }
+
+    /** Returns the log index of the latest snapshot in {@code directory}, or 0. */
+    static long findLatestIndex(Path directory) throws IOException {
+        Path snapshot = findLatestSnapshot(directory);
+        return snapshot == null ? 0 : parseLogIndex(snapshot);
     }
 
     private static @Nullable Path findLatestSnapshot(Path directory) throws IOException {

@@ -30,24 +30,19 @@ final class Leadership {
 
     /** Does not block, and keeps the order of successive calls. */
     void appendEntry(byte[] data) {
-        appendEntry(data, false);
-    }
-
-    void appendEntry(byte[] data, boolean paced) {
-        if (queuedEntryCount.get() == 0 && tryAppendEntry(data, paced)) {
+        if (queuedEntryCount.get() == 0 && tryAppendEntry(data)) {
             return;
         }
         queuedEntryCount.incrementAndGet();
         replicaExecutor.execute(() -> {
-            while (!tryAppendEntry(data, false)) {}
+            while (!tryAppendEntry(data)) {}
             queuedEntryCount.decrementAndGet();
         });
     }
 
     /** Returns false if the node's lock is held. */
-    private boolean tryAppendEntry(byte[] data, boolean paced) {
-        RaftNode.AppendResult result =
-                open.get() ? node.tryAppendEntry(term, data, paced) : RaftNode.AppendResult.REFUSED;
+    private boolean tryAppendEntry(byte[] data) {
+        RaftNode.AppendResult result = open.get() ? node.tryAppendEntry(term, data) : RaftNode.AppendResult.REFUSED;
         if (result == RaftNode.AppendResult.REFUSED && open.getAndSet(false)) {
             stepDown("too many entries are waiting for a quorum or for the disk");
         }

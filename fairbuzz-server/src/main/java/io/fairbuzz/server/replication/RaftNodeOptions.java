@@ -43,9 +43,12 @@ final class RaftNodeOptions extends NodeOptions {
         int segmentBytes = Math.clamp(options.snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT, 1, MAX_SEGMENT_BYTES);
         logStorage = new SegmentedLogStorage(
                 directory.getLogDirectory(), segmentBytes, context.meters(), context.onFatalError());
+        VoteStorage votes = new VoteStorage(directory.getVoteFile(), context.onFatalError());
+        logStorage.setExpectedState(
+                ChecksummedSnapshotStorage.findLatestIndex(directory.getSnapshotDirectory()), votes.getTerm());
         setServiceFactory(node.createServiceFactory(
                 logStorage,
-                new VoteStorage(directory.getVoteFile(), context.onFatalError()),
+                votes,
                 new ChecksummedSnapshotStorage(
                         directory.getSnapshotDirectory(), getRaftOptions(), context.onFatalError())));
     }

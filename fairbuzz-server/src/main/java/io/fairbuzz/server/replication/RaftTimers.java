@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -72,17 +73,19 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
         RaftNode node = STARTING_NODE.get();
         AtomicLong lastElectionNanos = new AtomicLong(System.nanoTime());
         AtomicInteger attemptCount = new AtomicInteger();
-        return new FailureTimer(_ -> {
-            long nowNanos = System.nanoTime();
-            if (nowNanos - lastElectionNanos.getAndSet(nowNanos) > VOTE_BACKOFF_RESET_NANOS) {
-                attemptCount.set(0);
-            }
-            long minMillis =
-                    MIN_VOTE_TIMEOUT_MILLIS << Math.min(attemptCount.getAndIncrement(), MAX_VOTE_TIMEOUT_DOUBLINGS);
-            // The timeout spans the candidate's write and then the voter's.
-            minMillis += 2 * node.estimateVoteWriteMillis();
-            return ThreadLocalRandom.current().nextLong(minMillis, 2 * minMillis);
-        });
+        return new FailureTimer(
+                _ -> {
+                    long nowNanos = System.nanoTime();
+                    if (nowNanos - lastElectionNanos.getAndSet(nowNanos) > VOTE_BACKOFF_RESET_NANOS) {
+                        attemptCount.set(0);
+                    }
+                    long minMillis = MIN_VOTE_TIMEOUT_MILLIS
+                            << Math.min(attemptCount.getAndIncrement(), MAX_VOTE_TIMEOUT_DOUBLINGS);
+                    // The timeout spans the candidate's write and then the voter's.
+                    minMillis += 2 * node.estimateVoteWriteMillis();
+                    return ThreadLocalRandom.current().nextLong(minMillis, 2 * minMillis);
+                },
+                node::isVoteInProgress);
     }
 
     @Override
@@ -95,8 +98,12 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
         return new SharedScheduler();
     }
 
-    /** Defers a task that is due just after a local pause until the messages of that pause have been read. */
-    private record FailureTimer(LongUnaryOperator adjustDelayMillis) implements Timer {
+    /** Defers a task that is due just after a local pause until the messages of that pause have been read, and any task while {@code isDeferred}. */
+    private record FailureTimer(LongUnaryOperator adjustDelayMillis, BooleanSupplier isDeferred) implements Timer {
+        FailureTimer(LongUnaryOperator adjustDelayMillis) {
+            this(adjustDelayMillis, () -> false);
+        }
+
         @Override
         public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
             FailureTimeout timeout = new FailureTimeout(this, task, new CompletableFuture<>());
@@ -111,11 +118,12 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
     }
 
     /** {@code expired} completes with true when the task starts, and with false when it is cancelled. */
-    private record FailureTimeout(Timer timer, TimerTask task, CompletableFuture<Boolean> expired) implements Timeout {
+    private record FailureTimeout(FailureTimer timer, TimerTask task, CompletableFuture<Boolean> expired)
+            implements Timeout {
         void schedule(long delayMillis) {
             FAILURE_DETECTOR.schedule(
                     () -> {
-                        if (PAUSE_DETECTOR.wasRecentlyPaused() && !isCancelled()) {
+                        if (!isCancelled() && (PAUSE_DETECTOR.wasRecentlyPaused() || timer.isDeferred.getAsBoolean())) {
                             schedule(ThreadLocalRandom.current().nextLong(20, 100));
                         } else if (expired.complete(true)) {
                             GroupExecutor.INSTANCE.submit(() -> {

@@ -67,7 +67,7 @@ public record ReplicaDirectory(Path path) {
         return findOwner(getLogDirectory());
     }
 
-    private static @Nullable Owner findOwner(Path directory) throws IOException {
+    static @Nullable Owner findOwner(Path directory) throws IOException {
         Path file = directory.resolve(OWNER_FILE_NAME);
         return Files.exists(file) ? ChecksummedFile.readJson(file, Owner.class) : null;
     }

@@ -22,12 +22,6 @@ public interface ReplicatedLog extends AutoCloseable {
      */
     void append(long term, byte[] data);
 
-    /** Like {@link #append}, but may send the entry only to a quorum. The caller must then call {@link #sendDeferredEntries}. */
-    void appendPaced(long term, byte[] data);
-
-    /** Sends the paced entries that are due. Returns the microseconds until the next call is due, or {@link Long#MAX_VALUE}. */
-    long sendDeferredEntries();
-
     /**
      * Completes once {@link ReplicatedStateMachine#apply} has been called for every entry that was committed before
      * this call (ReadIndex). Works on any replica. Fails without a confirmed leader and while recovering.

@@ -11,19 +11,23 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.server.metrics.LogSyncMeter;
 import io.fairbuzz.server.storage.Directories;
+import io.fairbuzz.server.storage.StallWatchdog;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -37,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentedLogStorage implements LogStorage {
     private final Path directory;
     private final int segmentBytes;
+    private final OwnerTag ownerTag;
     private final Timer syncTimer;
     private final BiConsumer<String, Throwable> onFatalError;
     private final NavigableMap<Long, LogSegment> segments = new ConcurrentSkipListMap<>();
@@ -50,13 +55,22 @@ final class SegmentedLogStorage implements LogStorage {
     private volatile boolean closed;
 
     private final AtomicBoolean newSegmentRequested = new AtomicBoolean();
+    private long maxFirstIndex = Long.MAX_VALUE;
+    private long maxUntaggedTerm = Long.MAX_VALUE;
 
     SegmentedLogStorage(
             Path directory, int segmentBytes, MeterRegistry meters, BiConsumer<String, Throwable> onFatalError) {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
         this.onFatalError = onFatalError;
+        ownerTag = new OwnerTag(directory);
         syncTimer = LogSyncMeter.registerTimer(meters);
+    }
+
+    /** Makes {@link #init} check the log against the replica's other files. Each argument is 0 if its file is absent. */
+    void setExpectedState(long snapshotIndex, long storedTerm) {
+        maxFirstIndex = snapshotIndex + 1;
+        maxUntaggedTerm = storedTerm == 0 ? Long.MAX_VALUE : storedTerm;
     }
 
     @Override
@@ -67,10 +81,11 @@ final class SegmentedLogStorage implements LogStorage {
                     .toList();
             for (Path file : files) {
                 LogSegment previous = findLastSegment();
-                LogSegment segment = LogSegment.open(
-                        file,
-                        file.equals(files.getLast()),
-                        payload -> registerConfiguration(V2Decoder.INSTANCE.decode(payload), options));
+                LogSegment segment = openSegment(file, file.equals(files.getLast()), options);
+                if (previous == null && segment.getFirstIndex() > maxFirstIndex) {
+                    throw new IOException("the log segments or the snapshot before " + file
+                            + " are missing: expected index=" + maxFirstIndex);
+                }
                 if (previous != null && previous.getNextIndex() != segment.getFirstIndex()) {
                     throw previous.createCorruptionError(previous.getNextIndex());
                 }
@@ -78,6 +93,26 @@ final class SegmentedLogStorage implements LogStorage {
             }
             DurableFiles.sync(directory);
         });
+    }
+
+    private LogSegment openSegment(Path file, boolean isLast, LogStorageOptions options) throws IOException {
+        Set<Long> tags = new HashSet<>();
+        AtomicLong lastTerm = new AtomicLong();
+        LogSegment segment = LogSegment.open(file, isLast, payload -> {
+            LogEntry entry = V2Decoder.INSTANCE.decode(payload);
+            registerConfiguration(entry, options);
+            lastTerm.set(entry.getId().getTerm());
+            OwnerTag.findTag(payload).ifPresent(tags::add);
+        });
+        for (long tag : tags) {
+            ownerTag.verifyTag(tag, file);
+        }
+        // A term is durable before its first entry is written.
+        if (tags.isEmpty() && lastTerm.get() > maxUntaggedTerm) {
+            throw new IOException(file + " belongs to another replica: its term=" + lastTerm
+                    + " exceeds the stored term=" + maxUntaggedTerm);
+        }
+        return segment;
     }
 
     private static void registerConfiguration(LogEntry entry, LogStorageOptions options) {
@@ -141,9 +176,12 @@ final class SegmentedLogStorage implements LogStorage {
         for (LogEntry entry : entries) {
             payloads.add(V2Encoder.INSTANCE.encode(entry));
         }
-        if (!runOrHalt(
-                "append to",
-                () -> prepareSegment(entries.getFirst().getId().getIndex()).appendBatch(payloads, segmentBytes))) {
+        if (!runOrHalt("append to", () -> {
+            payloads.set(0, ownerTag.tagEntry(payloads.getFirst()));
+            try (var _ = StallWatchdog.INSTANCE.watchOperation("a log write", directory)) {
+                prepareSegment(entries.getFirst().getId().getIndex()).appendBatch(payloads, segmentBytes);
+            }
+        })) {
             return 0;
         }
         lastBatch = List.copyOf(entries);
@@ -192,7 +230,9 @@ final class SegmentedLogStorage implements LogStorage {
             }
             LogSegment last = findLastSegment();
             if (last != null) {
-                last.truncateFrom(lastIndexKept + 1);
+                try (var _ = StallWatchdog.INSTANCE.watchOperation("a log truncation", directory)) {
+                    last.truncateFrom(lastIndexKept + 1);
+                }
             }
         });
     }
@@ -228,8 +268,10 @@ final class SegmentedLogStorage implements LogStorage {
     /** Deletions are durable one by one, so that a crash leaves no gap. */
     private void deleteSegment(LogSegment segment) throws IOException {
         segments.remove(segment.getFirstIndex());
-        segment.deleteFile();
-        DurableFiles.sync(directory);
+        try (var _ = StallWatchdog.INSTANCE.watchOperation("a log truncation", directory)) {
+            segment.deleteFile();
+            DurableFiles.sync(directory);
+        }
     }
 
     private @Nullable LogSegment findLastSegment() {

@@ -41,6 +41,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final ReplicaRecovery recovery;
     private final RaftRequestSender requestSender;
     private final RunningDigest digest;
+    private final OwnerTag ownerTag;
     private final DivergenceDetector divergenceDetector;
     private final Executor replicaExecutor;
     private final Counter appliedEntries;
@@ -58,6 +59,7 @@ final class StateMachineDriver extends StateMachineAdapter {
             ReplicaRecovery recovery,
             RaftRequestSender requestSender,
             RunningDigest digest,
+            OwnerTag ownerTag,
             DivergenceDetector divergenceDetector,
             Executor replicaExecutor) {
         this.node = node;
@@ -66,6 +68,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         this.recovery = recovery;
         this.requestSender = requestSender;
         this.digest = digest;
+        this.ownerTag = ownerTag;
         this.divergenceDetector = divergenceDetector;
         this.replicaExecutor = replicaExecutor;
         appliedEntries = Counter.builder("fairbuzz.replication.applied.entries")
@@ -189,6 +192,7 @@ final class StateMachineDriver extends StateMachineAdapter {
                 runOrHalt("save a snapshot", () -> {
                     saved.join();
                     savedDigest.writeFile(Path.of(writer.getPath()));
+                    ownerTag.tagSnapshot(Path.of(writer.getPath()));
                     try (SnapshotReader previous = node.openLatestSnapshot()) {
                         SnapshotFiles.addAllFiles(writer, previous);
                     }
@@ -204,6 +208,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     public boolean onSnapshotLoad(SnapshotReader reader) {
         try {
             SnapshotFiles.verifySizesAndSmallFiles(reader);
+            ownerTag.verifySnapshot(Path.of(reader.getPath()));
             stateMachine.loadSnapshot(Path.of(reader.getPath()));
             digest.loadSnapshot(Path.of(reader.getPath()));
             divergenceDetector.scheduleComparison();

@@ -28,12 +28,14 @@ public final class ChecksummedFile {
     }
 
     public static void writeBytes(Path file, byte[] content) throws IOException {
-        DurableFiles.replaceFile(
-                file,
-                ByteBuffer.allocate(content.length + TRAILER_BYTES)
-                        .put(content)
-                        .put(createTrailer(content))
-                        .array());
+        try (var _ = StallWatchdog.INSTANCE.watchOperation("a write", file)) {
+            DurableFiles.replaceFile(
+                    file,
+                    ByteBuffer.allocate(content.length + TRAILER_BYTES)
+                            .put(content)
+                            .put(createTrailer(content))
+                            .array());
+        }
     }
 
     public static <T> T readJson(Path file, Class<T> type) throws IOException {

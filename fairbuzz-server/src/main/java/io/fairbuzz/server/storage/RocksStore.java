@@ -139,6 +139,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
 
     /** Replaces the contents with a checkpoint, which is left unchanged. */
     public void loadCheckpoint(List<Path> checkpointFiles) throws IOException {
+        StallWatchdog.INSTANCE.exemptOperation();
         compaction.setCanceled(true);
         lifecycleLock.writeLock().lock();
         try {

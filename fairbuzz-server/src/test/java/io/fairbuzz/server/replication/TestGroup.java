@@ -112,11 +112,14 @@ final class TestGroup implements AutoCloseable {
         return (NodeTransport) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {NodeTransport.class}, (_, method, arguments) -> {
                     var current = interceptor;
-                    if (current != null && method.getName().equals("request") && arguments[1] == MessageType.RAFT) {
+                    if (current != null
+                            && method.getName().equals("request")
+                            && (arguments[1] == MessageType.RAFT || arguments[1] == MessageType.RAFT_SNAPSHOT)) {
                         RaftRpc rpc = RaftRpc.decode((byte[]) arguments[2]);
                         CompletableFuture<Message> response = current.apply((String) arguments[0], rpc.message());
                         if (response != null) {
-                            return response.thenApply(message -> new RaftRpc(rpc.groupId(), message).encode());
+                            return response.thenApply(message -> new RaftRpc(rpc.groupId(), message).encode())
+                                    .orTimeout(((Duration) arguments[3]).toMillis(), TimeUnit.MILLISECONDS);
                         }
                     }
                     return method.invoke(transport, arguments);

@@ -1,0 +1,103 @@
+package io.fairbuzz.server.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import io.fairbuzz.server.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaFilesTest {
+    @TempDir
+    Path directory;
+
+    private TestGroup group;
+
+    @BeforeEach
+    void createGroup() {
+        group = new TestGroup(directory, new ReplicationOptions(250, 1 << 20, 32 << 20));
+    }
+
+    @AfterEach
+    void closeGroup() {
+        group.close();
+    }
+
+    private ReplicatedLog startSingleMember(String nodeId, String clusterId) throws IOException {
+        new ReplicaDirectory(group.getDirectory(nodeId))
+                .claimFiles(new ReplicaDirectory.Owner(clusterId, nodeId, "test"));
+        group.startNode(nodeId, List.of(nodeId));
+        group.commitEntry("first");
+        return group.getReplica(nodeId).log();
+    }
+
+    private void assertStartFails(String expectedText) {
+        assertThatThrownBy(() -> group.startNode("a", List.of("a"))).hasMessageContaining("cannot start");
+        assertThat(group.fatalErrors.getFirst()).contains(expectedText);
+        group.expectFatalErrors(expectedText, "cannot start", "cannot continue");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log", "snapshots"})
+    void fileOfAnotherClusterIsFatal(String directoryName) throws IOException {
+        for (String nodeId : List.of("a", "b")) {
+            TestGroup.retryUntilSuccess(
+                    "a snapshot is saved", startSingleMember(nodeId, "cluster-" + nodeId)::takeSnapshot);
+            group.killNodes(nodeId);
+        }
+        group.replaceDirectory("a/" + directoryName, "b/" + directoryName);
+        new ReplicaDirectory(group.getDirectory("a")).writeOwner(new ReplicaDirectory.Owner("cluster-a", "a", "test"));
+
+        assertStartFails("belongs to another cluster or group");
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void gapBetweenSnapshotAndLogIsFatal() throws IOException {
+        ReplicatedLog log = startSingleMember("a", "cluster");
+        TestGroup.retryUntilSuccess("a snapshot is saved", log::takeSnapshot);
+        group.commitEntry("second");
+        log.startNewSegment();
+        group.commitEntry("third");
+        group.killNodes("a");
+        Files.delete(Directories.listFiles(group.getDirectory("a/log")).getFirst());
+
+        assertStartFails("are missing");
+    }
+
+    @Test
+    void diskErrorAtTheEndOfASnapshotCopyIsFatal() throws IOException {
+        ReplicatedLog log = startSingleMember("a", "cluster");
+        // The second snapshot truncates the log, so that an added member needs a copy.
+        for (String entry : List.of("second", "third")) {
+            group.commitEntry(entry);
+            TestGroup.retryUntilSuccess("a snapshot is saved", log::takeSnapshot);
+        }
+        group.interceptor = (_, request) -> {
+            if (request instanceof GetFileRequest) {
+                // A directory in place of the temporary metadata file makes its write fail.
+                group.getDirectory("b/snapshots/temp/__raft_snapshot_meta.tmp")
+                        .toFile()
+                        .mkdirs();
+            }
+            return null;
+        };
+        group.expectFatalErrors("cannot store a copied snapshot");
+        group.startNode("b", List.of("a"));
+
+        log.changeMembers(List.of("a", "b"));
+
+        TestGroup.waitUntil("the error is reported", () -> !group.fatalErrors.isEmpty());
+        assertThat(group.getReplica("b").stateMachine().loadedSnapshot).isFalse();
+    }
+}

@@ -1,0 +1,40 @@
+package io.fairbuzz.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StallWatchdogTest {
+    private final List<String> stalls = new ArrayList<>();
+    private final StallWatchdog watchdog = new StallWatchdog(stalls::add);
+
+    private void runTicks(int tickCount) {
+        IntStream.range(0, tickCount).forEach(_ -> watchdog.runTick());
+    }
+
+    @Test
+    void reportsAnOperationThatExceedsTheTimeout() {
+        try (var _ = watchdog.watchOperation("a task", "shard-1")) {
+            watchdog.watchOperation("a write", "file").close();
+            runTicks(StallWatchdog.TIMEOUT_TICK_COUNT);
+            assertThat(stalls).isEmpty();
+            assertThat(watchdog.getStallMillis()).isEqualTo(19_000);
+            runTicks(1);
+            assertThat(stalls).singleElement().asString().startsWith("a task in shard-1 has not returned");
+        }
+    }
+
+    @Test
+    void ignoresFinishedAndExemptOperations() {
+        watchdog.watchOperation("a write", "file").close();
+        runTicks(2 * StallWatchdog.TIMEOUT_TICK_COUNT);
+        try (var _ = watchdog.watchOperation("a task", "shard-1")) {
+            watchdog.exemptOperation();
+            runTicks(2 * StallWatchdog.TIMEOUT_TICK_COUNT);
+        }
+        assertThat(stalls).isEmpty();
+    }
+}

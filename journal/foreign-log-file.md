@@ -1,0 +1,15 @@
+# One foreign log file overwrote intact replicas
+
+**Found by** a model tester of storage.
+
+**Symptom.** With one log segment of another cluster, a replica won the election, and the shard's rulings became 404.
+
+**Cause.** Only directories named their owner.
+
+**Fix.** `OwnerTag` puts a hash of cluster and group into the first record of each batch, as a Protocol Buffers field that
+older releases skip, and into each snapshot. A new segment format would have prevented going back during an upgrade. An
+untagged segment must not have a term above the stored one.
+
+**Cost.** 10 bytes for each batch. A foreign file of an older release with a low enough term still passes.
+
+**Test.** `ReplicaFilesTest.fileOfAnotherClusterIsFatal`.
