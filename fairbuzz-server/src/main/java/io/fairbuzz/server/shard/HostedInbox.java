@@ -1,18 +1,12 @@
 package io.fairbuzz.server.shard;
 
-import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.server.metrics.RoundStages;
 
-/** Passes the network's packets and timer calls to a {@link HostedReplica}'s thread. Thread-safe. */
+/** Passes the network's packets to a {@link HostedReplica}'s thread. Thread-safe. */
 record HostedInbox(HostedReplica hosted, RoundStages stages) implements StreamRouter.ReplicaInbox {
     /** Beyond this, packets are dropped; their gateways keep the answers and replay them. */
     private static final int MAX_QUEUE_DEPTH = 100_000;
-
-    @Override
-    public long runDueTimers(long intervalMicros) {
-        return hosted.isLeading() ? hosted.thread.runDueTimers(intervalMicros) : intervalMicros;
-    }
 
     @Override
     public void receivePacket(String fromNodeId, long gatewayId, GatewayPacket packet) {
@@ -22,19 +16,7 @@ record HostedInbox(HostedReplica hosted, RoundStages stages) implements StreamRo
                 stages.sampleDelay(RoundStages.Stage.PRIMARY_QUEUE, hosted.environment.readClock() - queuedAt);
                 hosted.getReplica().receivePacket(fromNodeId, gatewayId, packet);
             };
-            hosted.thread.executePacketTask(task, !hasJoin(packet));
+            hosted.thread.executePacketTask(task);
         }
-    }
-
-    /** A join reads the store. */
-    private static boolean hasJoin(GatewayPacket packet) {
-        if (packet instanceof GatewayPacket.Batch batch) {
-            for (GatewayMessage message : batch.messages()) {
-                if (message instanceof GatewayMessage.Join) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 }

@@ -1,6 +1,7 @@
 package io.fairbuzz.server.shard;
 
 import io.fairbuzz.server.FatalError;
+import io.fairbuzz.server.storage.StallWatchdog;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -8,12 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the tasks of one replica one at a time, in groups. While it is idle, a short task runs on the thread that submits
- * it, so that an answer goes from its socket to the log, and a commit to its gateway, without waking another thread. The
+ * it, so that a commit reaches its gateway without waking another thread. The
  * executor's own thread runs all other tasks. No caller ever waits for another's task. An exception halts the process.
  */
 final class ShardExecutor implements Executor, AutoCloseable {
-    /** A thread that calls {@link #runDueTimers} at least this often takes over the timers. */
-    static final long MAX_POLL_INTERVAL_MICROS = 10_000;
 
     /** A group of tasks ends after this long, so that a backlog does not hold back their outputs. */
     private static final long MAX_GROUP_MICROS = 1_000;
@@ -21,7 +20,7 @@ final class ShardExecutor implements Executor, AutoCloseable {
     /** Delayed tasks share a wake-up on this grid. */
     private static final long DELAY_GRID_MICROS = 500_000;
 
-    /** Bounds the delay of the timers if a polling thread stalls. */
+    /** How long the executor's thread parks while another runs a group. */
     private static final long POLL_TIMEOUT_MICROS = 100_000;
 
     private final long originNanos = System.nanoTime();
@@ -47,9 +46,6 @@ final class ShardExecutor implements Executor, AutoCloseable {
     /** When the parked thread wakes by itself, or 0 while it is awake. */
     private long wakeAt;
 
-    /** The latest time of the next call of {@link #runDueTimers}, or 0. */
-    private long nextPollAt;
-
     private boolean stopped;
 
     /** {@code finishGroup} runs after each group, and returns the microseconds after which it runs again without a task. */
@@ -69,7 +65,7 @@ final class ShardExecutor implements Executor, AutoCloseable {
         submitTask(orderedTasks, task, TaskQueue.IMMEDIATELY, false);
     }
 
-    /** Like {@link #execute}, and in one order with it, for a task that does not block. */
+    /** Like {@link #execute}, and in one order with it, but possibly on the calling thread. Any group may wait for the disk, so that thread must serve this replica alone. */
     void executeShort(Runnable task) {
         submitTask(orderedTasks, task, TaskQueue.IMMEDIATELY, true);
     }
@@ -80,35 +76,13 @@ final class ShardExecutor implements Executor, AutoCloseable {
     }
 
     /** Runs {@code task}, which handles a packet, in order with other packets only. */
-    void executePacketTask(Runnable task, boolean isShort) {
-        submitTask(packetTasks, task, TaskQueue.IMMEDIATELY, isShort);
+    void executePacketTask(Runnable task) {
+        submitTask(packetTasks, task, TaskQueue.IMMEDIATELY, false);
     }
 
     /** Runs {@code task} on the executor's thread within {@code maxDelayMicros}. No other task makes it due. */
     void executeInBackground(Runnable task, long maxDelayMicros) {
         submitTask(backgroundTasks, task, roundToGrid(maxDelayMicros), false);
-    }
-
-    /**
-     * Runs the due timers on a thread that wakes often anyway.
-     *
-     * @param intervalMicros the longest time until that thread calls again
-     * @return the time within which it must call again, at most {@code intervalMicros}
-     */
-    long runDueTimers(long intervalMicros) {
-        long now = readClock();
-        boolean due;
-        synchronized (lock) {
-            nextPollAt = intervalMicros <= MAX_POLL_INTERVAL_MICROS ? now + 2 * MAX_POLL_INTERVAL_MICROS : 0;
-            due = nextPollAt != 0 && isIdle();
-            if (due && now < timersDueAt) {
-                return Math.min(intervalMicros, timersDueAt - now);
-            }
-            running |= due;
-        }
-        long timerIntervalMicros = due ? runGroup(() -> {}) : 0;
-        wakeThreadIfLate();
-        return timerIntervalMicros == 0 ? intervalMicros : Math.min(intervalMicros, timerIntervalMicros);
     }
 
     int getQueueDepth() {
@@ -159,16 +133,16 @@ final class ShardExecutor implements Executor, AutoCloseable {
         wakeThreadIfLate();
     }
 
-    /** Requires that the calling thread has set {@link #running}. Returns the result of {@link #finishGroup}. */
-    private long runGroup(Runnable tasks) {
-        try {
+    /** Requires that the calling thread has set {@link #running}. */
+    private void runGroup(Runnable tasks) {
+        try (var _ = StallWatchdog.INSTANCE.watchOperation("a task", thread.getName())) {
             tasks.run();
             long intervalMicros = Math.min(finishGroup.getAsLong(), Integer.MAX_VALUE);
             synchronized (lock) {
                 running = stopped;
                 timersDueAt = intervalMicros == 0 ? TaskQueue.IMMEDIATELY : readClock() + intervalMicros;
             }
-            return intervalMicros;
+
         } catch (RuntimeException | Error failure) {
             FatalError.halt("the replica of shard " + shard + " failed", failure);
             throw failure;
@@ -176,10 +150,8 @@ final class ShardExecutor implements Executor, AutoCloseable {
     }
 
     /** Returns when the executor's thread has to run. */
-    private long getDeadline(long now) {
-        long deadline = now < nextPollAt && timersDueAt != TaskQueue.IMMEDIATELY
-                ? Math.max(timersDueAt, now + POLL_TIMEOUT_MICROS)
-                : timersDueAt;
+    private long getDeadline() {
+        long deadline = timersDueAt;
         for (TaskQueue queue : queues) {
             deadline = Math.min(deadline, queue.getDueAt());
         }
@@ -189,7 +161,7 @@ final class ShardExecutor implements Executor, AutoCloseable {
     /** A running group checks this when it ends. */
     private void wakeThreadIfLate() {
         synchronized (lock) {
-            if (running || getDeadline(readClock()) >= wakeAt) {
+            if (running || getDeadline() >= wakeAt) {
                 return;
             }
             wakeAt = 0;
@@ -213,7 +185,7 @@ final class ShardExecutor implements Executor, AutoCloseable {
     private long tryStartGroup() {
         long now = readClock();
         synchronized (lock) {
-            long deadline = running ? now + POLL_TIMEOUT_MICROS : getDeadline(now);
+            long deadline = running ? now + POLL_TIMEOUT_MICROS : getDeadline();
             wakeAt = deadline > now ? deadline : 0;
             running |= wakeAt == 0;
             return Math.max(0, deadline - now);

@@ -30,9 +30,6 @@ public final class StreamRouter {
     /** The counterpart of {@link GatewayInbox} for a replica. */
     interface ReplicaInbox {
         void receivePacket(String fromNodeId, long gatewayId, GatewayPacket packet);
-
-        /** See {@link StreamRouter#runPrimaryTimers}. */
-        long runDueTimers(long intervalMicros);
     }
 
     private interface Receiver {
@@ -80,20 +77,6 @@ public final class StreamRouter {
                 sendToReplica(nodeId, shard, gatewayId, packet);
             }
         };
-    }
-
-    /**
-     * Runs the due timers of this node's primaries on a gateway's thread, which saves their own threads a wake-up.
-     *
-     * @param intervalMicros the longest time until the gateway calls again
-     * @return the time within which it must call again, at most {@code intervalMicros}
-     */
-    public long runPrimaryTimers(long intervalMicros) {
-        long dueInMicros = intervalMicros;
-        for (ReplicaInbox replica : replicas.values()) {
-            dueInMicros = Math.min(dueInMicros, replica.runDueTimers(intervalMicros));
-        }
-        return dueInMicros;
     }
 
     /** Returns what this node's gateways hear and accept, which its primaries read. */

@@ -32,9 +32,7 @@ class ShardExecutorTest {
             Thread.sleep(1);
         }
         assertThat(findRunningThread(executor).getName()).isEqualTo("shard-7");
-        assertThat(findRunningThread(task -> executor.executePacketTask(task, false))
-                        .getName())
-                .isEqualTo("shard-7");
+        assertThat(findRunningThread(executor::executePacketTask).getName()).isEqualTo("shard-7");
     }
 
     @Test
@@ -43,7 +41,7 @@ class ShardExecutorTest {
         CompletableFuture<Void> release = new CompletableFuture<>();
         executor.execute(release::join);
         CompletableFuture<Void> next = CompletableFuture.runAsync(() -> {}, executor::executeShort);
-        assertThat(executor.runDueTimers(5_000)).isEqualTo(5_000);
+
         assertThat(next).isNotDone();
         release.complete(null);
         next.join();
@@ -54,7 +52,7 @@ class ShardExecutorTest {
         startExecutor(() -> Long.MAX_VALUE);
         executor.executeInBackground(() -> events.add("background"), HOUR_MICROS);
         executor.executeWithin(() -> events.add("deferred"), HOUR_MICROS);
-        CompletableFuture.runAsync(() -> events.add("packet"), task -> executor.executePacketTask(task, true))
+        CompletableFuture.runAsync(() -> events.add("packet"), executor::executePacketTask)
                 .join();
         CompletableFuture.runAsync(() -> events.add("ordered"), executor::executeShort)
                 .join();
@@ -73,22 +71,6 @@ class ShardExecutorTest {
     }
 
     @Test
-    void timersMoveToAPollingThreadAndReturnWhenItStalls() throws Exception {
-        startExecutor(() -> {
-            events.add(Thread.currentThread().getName());
-            return 1_000;
-        });
-        while (!events.contains(Thread.currentThread().getName())) {
-            assertThat(executor.runDueTimers(5_000)).isBetween(1L, 5_000L);
-            Thread.sleep(1);
-        }
-        events.clear();
-        while (!events.contains("shard-7")) {
-            Thread.sleep(1);
-        }
-    }
-
-    @Test
     void concurrentCallersRunOneTaskAtATimeInOrder() throws Exception {
         int taskCount = 20_000;
         AtomicInteger activeCount = new AtomicInteger();
@@ -102,7 +84,7 @@ class ShardExecutorTest {
         List<Thread> callers = new ArrayList<>();
         for (int index = 0; index < nextIndexes.length; index++) {
             int callerIndex = index;
-            Executor queue = index % 2 == 0 ? executor::executeShort : task -> executor.executePacketTask(task, true);
+            Executor queue = index % 2 == 0 ? executor::executeShort : executor::executePacketTask;
             callers.add(Thread.ofPlatform().start(() -> {
                 for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
                     int expectedIndex = taskIndex;
@@ -116,7 +98,6 @@ class ShardExecutorTest {
                             queue);
                     if (taskIndex % 8 == 7) {
                         result.join();
-                        executor.runDueTimers(5_000);
                     }
                 }
             }));
@@ -133,7 +114,7 @@ class ShardExecutorTest {
         startExecutor(() -> Long.MAX_VALUE);
         executor.close();
         executor.executeShort(() -> events.add("task"));
-        executor.executePacketTask(() -> events.add("packet"), true);
+        executor.executePacketTask(() -> events.add("packet"));
         assertThat(events).isEmpty();
     }
 
