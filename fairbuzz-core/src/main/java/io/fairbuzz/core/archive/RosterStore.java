@@ -52,6 +52,12 @@ public final class RosterStore {
         store.delete(ArchiveKeys.createDepartureKey(roomId, playerId));
     }
 
+    /** Returns whether the player has had a seat since their last removal or erasure. */
+    public boolean hasJoined(String roomId, String playerId) {
+        RosterEntry entry = findEntry(roomId, playerId);
+        return entry != null && entry.hasJoined();
+    }
+
     public boolean isBanned(String roomId, String playerId) {
         RosterEntry entry = findEntry(roomId, playerId);
         return entry != null && entry.banReason() != null;

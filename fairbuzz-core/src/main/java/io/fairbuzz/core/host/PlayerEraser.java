@@ -11,15 +11,19 @@ import io.fairbuzz.core.log.ShardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A primary's part in erasing players. It has one step in flight at a time, so that no entry holds a replica's thread for long. */
 final class PlayerEraser {
     private static final int MAX_RESUMED_COUNT = 1_000;
+    /** Bounds the commits for which a request awaits the room's pending openings. */
+    private static final int MAX_CHECK_COUNT = 8;
 
     /** A step can rewrite a list of several 100 KB. Faster writes outrun the store's flushes, which blocks the shard's thread. */
     private static final int MAX_STEPS_PER_INTERVAL = 64;
@@ -37,6 +41,9 @@ final class PlayerEraser {
     /** Has exactly the elements of {@link #queue} as keys. */
     private final Map<HostRequest.ErasePlayer, List<Consumer<HostReply>>> pendingReplies = new HashMap<>();
 
+    /** The erasures whose visited questions need no second visit: they began in this term, and nothing has invalidated them. */
+    private final Set<HostRequest.ErasePlayer> currentErasures = new HashSet<>();
+
     private int uncommittedStartCount;
     private long intervalEndsAt = Long.MIN_VALUE;
 
@@ -52,6 +59,10 @@ final class PlayerEraser {
 
     /** Refuses while the player is part of an open question, whose result their removal could change. */
     void submitRequest(HostRequest.ErasePlayer request, Consumer<HostReply> reply) {
+        checkRequest(request, reply, 1);
+    }
+
+    private void checkRequest(HostRequest.ErasePlayer request, Consumer<HostReply> reply, int checkCount) {
         primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> {
             Room room = state.findRoom(request.roomId());
             Question open = room == null ? null : room.getOpenQuestion();
@@ -59,12 +70,31 @@ final class PlayerEraser {
                 reply.accept(explainMissingRoom.apply(request.roomId()));
             } else if (open != null && open.mentionsPlayer(request.playerId())) {
                 reply.accept(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
+            } else if (!primary.hasPendingRecord(record -> mayAddToQuestion(record, room, request.playerId()))) {
+                startErasure(request, reply);
+            } else if (checkCount < MAX_CHECK_COUNT) {
+                checkRequest(request, reply, checkCount + 1);
             } else {
-                primary.removePlayer(request.roomId(), request.playerId(), false);
-                // A late answer that has arrived is proposed by an earlier callback.
-                primary.runAfterCommit(() -> startErasure(request, reply));
+                reply.accept(new HostReply.Failure(HostReply.Reason.OVERLOADED));
             }
         });
+    }
+
+    /** Call after a change of who can win in the room, on which the erasure of a question depends. */
+    void invalidateProgress(String roomId) {
+        currentErasures.removeIf(request -> request.roomId().equals(roomId));
+    }
+
+    private static boolean mayAddToQuestion(LogRecord record, Room room, String playerId) {
+        return switch (record) {
+            case LogRecord.OpenQuestion open ->
+                open.roomId().equals(room.getId()) && open.question() > room.getLastQuestion();
+            case LogRecord.BindAnswer answer ->
+                answer.roomId().equals(room.getId()) && answer.playerId().equals(playerId);
+            case LogRecord.BindPass pass ->
+                pass.roomId().equals(room.getId()) && pass.playerId().equals(playerId);
+            default -> false;
+        };
     }
 
     /** Continues the erasures that an earlier primary or a backup left unfinished, or that awaited a ruling. */
@@ -91,11 +121,18 @@ final class PlayerEraser {
     }
 
     private void startErasure(HostRequest.ErasePlayer request, Consumer<HostReply> reply) {
-        // The player may have joined again during the last commit.
+        if (state.getArchive().getRoster().hasJoined(request.roomId(), request.playerId())) {
+            currentErasures.remove(request);
+        }
+        // A late answer that has arrived is proposed by an earlier callback, and so precedes the first step.
         primary.removePlayer(request.roomId(), request.playerId(), false);
         uncommittedStartCount++;
         primary.commitRecord(new LogRecord.StartPlayerErasure(request.roomId(), request.playerId()), _ -> {
             uncommittedStartCount--;
+            PlayerErasure erasure = erasures.findErasure(request.roomId(), request.playerId());
+            if (erasure == null || erasure.nextQuestion() == 1) {
+                currentErasures.add(request);
+            }
             enqueueErasure(request, List.of(reply));
         });
     }
@@ -129,11 +166,14 @@ final class PlayerEraser {
         });
     }
 
-    /** An erasure is unfinished here only if a question opened between the check of {@link #submitRequest} and its start. */
+    /** Submits the requests again unless the erasure is both finished and current. */
     private void sendReplies(HostRequest.ErasePlayer request) {
-        HostReply result = erasures.findErasure(request.roomId(), request.playerId()) == null
-                ? new HostReply.Created(false)
-                : new HostReply.Failure(HostReply.Reason.QUESTION_OPEN);
-        requireNonNull(pendingReplies.remove(request)).forEach(reply -> reply.accept(result));
+        List<Consumer<HostReply>> replies = requireNonNull(pendingReplies.remove(request));
+        Consumer<HostReply> replyToAll = result -> replies.forEach(reply -> reply.accept(result));
+        if (currentErasures.remove(request) && erasures.findErasure(request.roomId(), request.playerId()) == null) {
+            replyToAll.accept(new HostReply.Created(false));
+        } else if (!replies.isEmpty()) {
+            submitRequest(request, replyToAll);
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.fairbuzz.core.host;
 
 import io.fairbuzz.core.log.LogRecord;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** What {@link RoomCommands} needs of the primary. Callbacks run on the shard's thread, and not at all once the term has ended. */
 public interface PrimaryControl {
@@ -10,6 +11,15 @@ public interface PrimaryControl {
 
     /** Runs {@code action} once every record proposed so far is committed. */
     void runAfterCommit(Runnable action);
+
+    /** Returns whether a proposed record that is not applied yet matches {@code filter}. */
+    boolean hasPendingRecord(Predicate<LogRecord> filter);
+
+    /** Returns the protocol version that every member reads. */
+    int getProtocolVersion();
+
+    /** Returns the time on the clock of {@link RoomCommands#runTimers}. */
+    long readClock();
 
     /** Rules the room's open question without a winner, unless it is being ruled already. */
     void voidOpenQuestion(String roomId, int question);

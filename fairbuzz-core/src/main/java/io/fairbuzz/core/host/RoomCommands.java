@@ -7,6 +7,7 @@ import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.RoomExpiry;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Room;
@@ -51,7 +52,8 @@ public final class RoomCommands {
     public void submitRequest(HostRequest request, Consumer<HostReply> reply) {
         switch (request) {
             case HostRequest.CreateRoom create ->
-                primary.commitRecord(
+                commitRoomRecord(
+                        create.roomId(),
                         new LogRecord.CreateRoom(create.roomId(), create.settings(), create.metadata()),
                         effective -> reply.accept(
                                 archive.getRooms().isDeleted(create.roomId())
@@ -76,27 +78,18 @@ public final class RoomCommands {
             case HostRequest.AppendEmptyEntry _ ->
                 primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> reply.accept(DONE));
             case HostRequest.ReserveTokens reserve ->
-                primary.commitRecord(
+                commitRoomRecord(
+                        reserve.roomId(),
                         new LogRecord.InvitePlayers(reserve.roomId(), reserve.invitedPlayerIds()),
                         effective ->
                                 reply.accept(effective ? countTokens(reserve) : explainRejection(reserve.roomId())));
             case HostRequest.Judge judge ->
-                primary.commitRecord(
-                        new LogRecord.Judge(judge.roomId(), judge.question(), judge.playerId(), judge.reason()),
+                commitRoomRecord(
+                        judge.roomId(),
+                        createJudgementRecord(judge),
                         effective -> reply.accept(finishJudgement(judge, effective)));
-            case HostRequest.SetBan ban ->
-                updateRoster(
-                        ban.roomId(), new LogRecord.SetBan(ban.roomId(), ban.playerId(), ban.reason()), reply, () -> {
-                            if (ban.reason() != null) {
-                                primary.removePlayer(ban.roomId(), ban.playerId(), true);
-                            }
-                        });
-            case HostRequest.RemovePlayer remove ->
-                updateRoster(
-                        remove.roomId(),
-                        new LogRecord.RemovePlayer(remove.roomId(), remove.playerId()),
-                        reply,
-                        () -> primary.removePlayer(remove.roomId(), remove.playerId(), false));
+            case HostRequest.SetBan ban -> setBan(ban, reply);
+            case HostRequest.RemovePlayer remove -> removePlayer(remove, reply);
             case HostRequest.ErasePlayer erase -> playerEraser.submitRequest(erase, reply);
             case HostRequest.AnnounceMedia media -> announceMedia(media, reply);
             case HostRequest.GetMedia read ->
@@ -116,8 +109,29 @@ public final class RoomCommands {
                 return;
             }
             playerEraser.resumeErasures();
-            if (!archive.getRooms().listExpiries(1).isEmpty()) {
-                primary.commitRecord(new LogRecord.AdvanceRetentionClock(), _ -> checkDueExpiries());
+            if (primary.getProtocolVersion() >= NodeProtocol.VERSION_4
+                    && canAppendToFeed()
+                    && !archive.getRooms().listExpiries(1).isEmpty()) {
+                // Ticks that accumulate during a stall would be applied at once, and shorten the period after a close.
+                nextRetentionTickAt = Long.MAX_VALUE;
+                primary.commitRecord(new LogRecord.AdvanceRetentionClock(), _ -> {
+                    nextRetentionTickAt = primary.readClock() + RETENTION_TICK_MICROS;
+                    checkDueExpiries();
+                });
+            }
+        }
+    }
+
+    /** Completes the voids and closes of which an earlier primary committed only the first record. */
+    public void resumeCommands() {
+        for (Room room : state.getLiveRooms()) {
+            int question = room.getLastQuestion();
+            if (room.isClosed()) {
+                removeAllMembers(room.getId(), () -> {});
+            } else if (room.getOpenQuestion() != null
+                    && room.wasJudgedWhileOpen(question)
+                    && Judgements.findJudgement(archive.listJudgements(room.getId(), question), null) != null) {
+                primary.voidOpenQuestion(room.getId(), question);
             }
         }
     }
@@ -153,8 +167,45 @@ public final class RoomCommands {
         return new HostReply.TokensReserved(issuedCount);
     }
 
+    /** Replaces {@code record} with one without effect if its room is deleted, because nothing would erase it from the log. */
+    public LogRecord omitIfDeleted(String roomId, LogRecord record) {
+        return state.findLiveRoom(roomId) == null && archive.getRooms().isDeleted(roomId)
+                ? new LogRecord.ConfirmLeadership()
+                : record;
+    }
+
+    private void commitRoomRecord(String roomId, LogRecord record, Consumer<Boolean> completion) {
+        primary.commitRecord(omitIfDeleted(roomId, record), completion);
+    }
+
+    /** A retry does not log its reason, which may have been erased. */
+    private LogRecord createJudgementRecord(HostRequest.Judge judge) {
+        return Judgements.findJudgement(archive.listJudgements(judge.roomId(), judge.question()), judge.playerId())
+                        == null
+                ? new LogRecord.Judge(judge.roomId(), judge.question(), judge.playerId(), judge.reason())
+                : new LogRecord.ConfirmLeadership();
+    }
+
+    /** Releases the seat with the ban, and again after it, because joins are admitted until its commit. */
+    private void setBan(HostRequest.SetBan ban, Consumer<HostReply> reply) {
+        Runnable releaseSeat = () -> {
+            if (ban.reason() != null) {
+                primary.removePlayer(ban.roomId(), ban.playerId(), true);
+            }
+        };
+        updateRoster(
+                ban.roomId(), new LogRecord.SetBan(ban.roomId(), ban.playerId(), ban.reason()), reply, releaseSeat);
+        releaseSeat.run();
+    }
+
+    /** Proposes the release of the seat with the removal, so that no join comes between them. */
+    private void removePlayer(HostRequest.RemovePlayer remove, Consumer<HostReply> reply) {
+        primary.removePlayer(remove.roomId(), remove.playerId(), false);
+        updateRoster(remove.roomId(), new LogRecord.RemovePlayer(remove.roomId(), remove.playerId()), reply, () -> {});
+    }
+
     private void updateRoster(String roomId, LogRecord record, Consumer<HostReply> reply, Runnable updateConnections) {
-        primary.commitRecord(record, effective -> {
+        commitRoomRecord(roomId, record, effective -> {
             if (effective) {
                 updateConnections.run();
                 primary.runAfterCommit(() -> reply.accept(DONE));
@@ -167,7 +218,7 @@ public final class RoomCommands {
     private void announceMedia(HostRequest.AnnounceMedia request, Consumer<HostReply> reply) {
         List<HostReply> replies = new ArrayList<>();
         for (String roomId : request.roomIds()) {
-            primary.commitRecord(new LogRecord.AnnounceMedia(roomId, request.urls()), effective -> {
+            commitRoomRecord(roomId, new LogRecord.AnnounceMedia(roomId, request.urls()), effective -> {
                 if (effective) {
                     primary.announceMedia(roomId);
                 }
@@ -186,6 +237,9 @@ public final class RoomCommands {
     }
 
     private HostReply finishJudgement(HostRequest.Judge request, boolean effective) {
+        if (effective) {
+            playerEraser.invalidateProgress(request.roomId());
+        }
         Room room = state.findRoom(request.roomId());
         StoredJudgement judgement = Judgements.findJudgement(
                 archive.listJudgements(request.roomId(), request.question()), request.playerId());
@@ -219,7 +273,10 @@ public final class RoomCommands {
     }
 
     private void closeRoom(String roomId, boolean deletes, Consumer<HostReply> reply) {
-        primary.commitRecord(new LogRecord.CloseRoom(roomId, canAppendToFeed()), _ -> {
+        primary.commitRecord(new LogRecord.CloseRoom(roomId, canAppendToFeed()), effective -> {
+            if (effective) {
+                playerEraser.invalidateProgress(roomId);
+            }
             Room room = state.findRoom(roomId);
             if (room == null) {
                 reply.accept(deletes && archive.getRooms().isDeleted(roomId) ? DONE : explainRejection(roomId));
@@ -252,14 +309,12 @@ public final class RoomCommands {
                 .filter(expiry -> expiry.dueTick() <= tick)
                 .toList();
         for (RoomExpiry expiry : dueExpiries) {
-            Room room = state.findRoom(expiry.roomId());
-            if (room != null && !room.isClosed() && room.isExpired(tick)) {
-                // Closing restarts the retention period, in which the host pays the winners.
-                closeRoom(room.getId(), false, _ -> {});
-            }
-            primary.commitRecord(new LogRecord.CheckExpiry(expiry, canAppendToFeed()), expired -> {
+            primary.commitRecord(new LogRecord.ExpireRoom(expiry), expired -> {
+                Room room = state.findRoom(expiry.roomId());
                 if (expired) {
                     deleteClosedRoom(expiry.roomId(), () -> {});
+                } else if (room != null && room.isClosed()) {
+                    removeAllMembers(room.getId(), () -> {});
                 }
             });
         }

@@ -8,6 +8,7 @@ import io.fairbuzz.core.archive.RestoreProgress;
 final class Feed {
     private final Archive archive;
     private long length;
+    private long lateWinnerCount;
     /** New items follow this position; 0 unless a restore has finished. */
     private long resumePosition;
 
@@ -34,7 +35,14 @@ final class Feed {
         length = Math.max(length, position);
     }
 
+    long getLateWinnerCount() {
+        return lateWinnerCount;
+    }
+
     void appendItem(FeedItem item) {
+        if (item.type() == FeedItem.Type.LATE_WINNER) {
+            lateWinnerCount++;
+        }
         length = Math.max(length, resumePosition) + 1;
         archive.putFeedItem(length, item);
     }

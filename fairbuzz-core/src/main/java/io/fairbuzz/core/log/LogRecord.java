@@ -263,7 +263,23 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
-    /** Takes effect, and closes the room, if its retention period has ended. Schedules the next check in any case. */
+    /**
+     * If the room's retention period has ended, closes an open room, which restarts the period, and takes effect for a closed
+     * one, which may then be deleted. Schedules the next check in any case.
+     */
+    record ExpireRoom(RoomExpiry expiry) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(30).writeValue(expiry);
+        }
+    }
+
+    /** Like {@link ExpireRoom}, but also takes effect as it closes a room. Only the logs of release 0.3.0 and earlier hold this record. */
     record CheckExpiry(RoomExpiry expiry, boolean appendsToFeed) implements LogRecord {
         @Override
         public void write(BinaryWriter writer) {
@@ -368,6 +384,7 @@ public sealed interface LogRecord extends Encodable {
             case 27 -> new DeleteRoom(reader.readString(), reader.readBoolean());
             case 28 -> new AdvanceRetentionClock();
             case 29 -> new CheckExpiry(RoomExpiry.read(reader), reader.readBoolean());
+            case 30 -> new ExpireRoom(RoomExpiry.read(reader));
             case 50 -> new ImportPage(RestorePage.read(reader));
             case 51 -> new MigrateRoster(reader.readList(StoredValue::read));
             case 60 -> new StartPlayerErasure(reader.readString(), reader.readString());

@@ -82,6 +82,14 @@ final class RoomLifecycle {
         rooms.putRetentionTick(++tick);
     }
 
+    /** Returns whether the room is due for deletion. */
+    boolean expireRoom(@Nullable Room room, RoomExpiry expiry) {
+        if (room != null && room.isExpired(tick) && closeRoom(room, true)) {
+            recordActivity(room);
+        }
+        return checkExpiry(room, new LogRecord.CheckExpiry(expiry, true));
+    }
+
     /** {@code room} is null if it is deleted, or if a restore has yet to import it. */
     boolean checkExpiry(@Nullable Room room, LogRecord.CheckExpiry check) {
         String roomId = check.expiry().roomId();

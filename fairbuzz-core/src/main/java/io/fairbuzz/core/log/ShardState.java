@@ -136,6 +136,8 @@ public final class ShardState {
                 lifecycle.advanceClock();
                 yield true;
             }
+            case LogRecord.ExpireRoom expire ->
+                lifecycle.expireRoom(findRoom(expire.expiry().roomId()), expire.expiry());
             case LogRecord.CheckExpiry check ->
                 lifecycle.checkExpiry(findRoom(check.expiry().roomId()), check);
         };
@@ -191,6 +193,11 @@ public final class ShardState {
         return openQuestionBytes;
     }
 
+    /** Returns how many late winners this instance has appended to the feed. */
+    public long getLateWinnerCount() {
+        return feed.getLateWinnerCount();
+    }
+
     public Archive getArchive() {
         return archive;
     }
@@ -219,7 +226,7 @@ public final class ShardState {
         return true;
     }
 
-    private boolean hasSeat(String roomId, String playerId) {
+    public boolean hasSeat(String roomId, String playerId) {
         Room room = liveRooms.get(roomId);
         return room != null && room.findSeat(playerId) != null;
     }

@@ -1,6 +1,7 @@
 package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.log.Seat;
+import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.timing.RemoteReading;
@@ -37,5 +38,17 @@ final class JoinAdmission {
         }
         DisconnectReason refusal = attachment.stream.status.joinRefusal();
         return join.welcomed() || (seated != null && refusal == DisconnectReason.OVERLOADED) ? null : refusal;
+    }
+
+    /** Returns whether {@code join} replays a connection that missed its player's removal. Its welcome proves that the player had joined. */
+    static boolean isReplayAfterRemoval(GatewayMessage.Join join, ShardState state, CommitPipeline pipeline) {
+        if (!join.welcomed() || join.identity().spectator()) {
+            return false;
+        }
+        String roomId = join.identity().roomId();
+        String playerId = join.identity().playerId();
+        return pipeline.hasPendingRemoval(roomId, playerId)
+                || (!state.hasSeat(roomId, playerId)
+                        && !state.getArchive().getRoster().hasJoined(roomId, playerId));
     }
 }

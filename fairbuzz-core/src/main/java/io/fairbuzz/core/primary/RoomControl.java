@@ -4,10 +4,28 @@ import io.fairbuzz.core.host.MediaProgress;
 import io.fairbuzz.core.host.PrimaryControl;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.timing.ServiceClock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Carries out the effects of room administration on a primary's rounds and connections. */
-record RoomControl(RoomTable rooms, CommitPipeline pipeline) implements PrimaryControl {
+record RoomControl(RoomTable rooms, CommitPipeline pipeline, ReplicaEnvironment environment, ServiceClock clock)
+        implements PrimaryControl {
+    @Override
+    public boolean hasPendingRecord(Predicate<LogRecord> filter) {
+        return pipeline.hasPendingRecord(filter);
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        return environment.getProtocolVersion();
+    }
+
+    @Override
+    public long readClock() {
+        return clock.readClock();
+    }
+
     @Override
     public void commitRecord(LogRecord record, Consumer<Boolean> completion) {
         pipeline.proposeRecord(record, completion::accept);

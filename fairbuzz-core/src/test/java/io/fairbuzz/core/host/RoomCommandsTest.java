@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.MemoryStore;
+import io.fairbuzz.core.archive.PlayerErasure;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomMetadata;
@@ -12,6 +13,7 @@ import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Question;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Room administration on a primary that commits each record when the test runs its queue. */
@@ -44,7 +47,7 @@ class RoomCommandsTest implements PrimaryControl {
     private ShardState state = new ShardState(new Archive(store));
     private RoomCommands commands = new RoomCommands(state, this, false, 0);
     private long now;
-    private int recordCount;
+    private final List<LogRecord> records = new ArrayList<>();
     private boolean restored;
 
     @Test
@@ -106,6 +109,48 @@ class RoomCommandsTest implements PrimaryControl {
         leader.getArchive().exportValues(new byte[0]).forEach(stored -> store.put(stored.key(), stored.value()));
         state = new ShardState(state.getArchive());
         state.getArchive().continueWrites();
+
+        var answer = (HostReply.AnswerState) sendRequest(new HostRequest.GetAnswer(ROOM, 1, "p1"));
+        assertThat(answer.judged().evidence().isErased()).isTrue();
+    }
+
+    @Test
+    void aRepeatedJudgementAndWritesToADeletedRoomLogNoData() {
+        openQuestion(1, _ -> true);
+        ruleQuestion();
+        disqualifyPlayer("p0");
+        disqualifyPlayer("p0");
+        assertThat(records.getLast()).isEqualTo(new LogRecord.ConfirmLeadership());
+        sendRequest(new HostRequest.DeleteRoom(ROOM));
+        records.clear();
+
+        for (HostRequest request : List.of(
+                new HostRequest.ReserveTokens(ROOM, 1, List.of("p0")),
+                new HostRequest.SetBan(ROOM, "p0", "reason"),
+                new HostRequest.RemovePlayer(ROOM, "p0"),
+                new HostRequest.Judge(ROOM, 1, "p0", "reason"),
+                new HostRequest.CreateRoom(ROOM, SETTINGS))) {
+            assertFailure(request, HostReply.Reason.ROOM_DELETED);
+        }
+        assertThat(records).containsOnly(new LogRecord.ConfirmLeadership());
+    }
+
+    @Test
+    void retentionAwaitsTheEndOfAnUnrecordedRestore() {
+        sendRequest(new HostRequest.CreateRoom(ROOM, SETTINGS, new RoomMetadata(null, 60)));
+        commands = new RoomCommands(state, this, true, now);
+        advanceSeconds(100);
+
+        assertThat(state.findRoom(ROOM).isClosed()).isFalse();
+    }
+
+    @Test
+    void aRepeatedErasureVisitsTheQuestionsOfAnEarlierTermAgain() {
+        openQuestion(2, _ -> true);
+        ruleQuestion();
+        state.getArchive().getPlayerErasures().putErasure(new PlayerErasure(ROOM, "p1", 2, 2));
+
+        assertThat(sendRequest(new HostRequest.ErasePlayer(ROOM, "p1"))).isEqualTo(new HostReply.Created(false));
 
         var answer = (HostReply.AnswerState) sendRequest(new HostRequest.GetAnswer(ROOM, 1, "p1"));
         assertThat(answer.judged().evidence().isErased()).isTrue();
@@ -198,7 +243,7 @@ class RoomCommandsTest implements PrimaryControl {
     void retentionCountsFromTheLastActivityAndLogsNothingByDefault() {
         sendRequest(new HostRequest.CreateRoom("kept", SETTINGS));
         advanceSeconds(100);
-        assertThat(recordCount).isOne();
+        assertThat(records).hasSize(1);
 
         for (int index = 0; index < 200; index++) {
             sendRequest(new HostRequest.CreateRoom(
@@ -265,13 +310,28 @@ class RoomCommandsTest implements PrimaryControl {
 
     @Override
     public void commitRecord(LogRecord record, Consumer<Boolean> completion) {
-        recordCount++;
+        records.add(record);
         commits.add(() -> completion.accept(state.applyRecord(LogRecord.read(new BinaryReader(record.encode())))));
     }
 
     @Override
     public void runAfterCommit(Runnable action) {
         commits.add(action);
+    }
+
+    @Override
+    public boolean hasPendingRecord(Predicate<LogRecord> filter) {
+        return false;
+    }
+
+    @Override
+    public int getProtocolVersion() {
+        return NodeProtocol.VERSION_4;
+    }
+
+    @Override
+    public long readClock() {
+        return now;
     }
 
     @Override

@@ -60,6 +60,7 @@ class LateWinnerTest {
                         FeedItem.Type.LATE_WINNER,
                         FeedItem.Type.JUDGEMENT);
         assertThat(listReported()).containsExactly(new LateWinner("late", 400_000));
+        assertThat(shard.lateWinnerCount).isOne();
     }
 
     @ParameterizedTest
