@@ -3,7 +3,7 @@ import { createElement, createUserText, getElement } from '../shared/dom.js';
 
 const MAX_SHOWN_COUNT = 3;
 
-/** Tells the player of the judgements that changed a question which is no longer displayed. */
+/** Tells the player of the judgements and unread results of questions that are no longer displayed. */
 export class CorrectionsView {
   #list = getElement('corrections');
   /** @type {Map<number, string | null>} The winner of each question, as the player last saw it. */
@@ -25,6 +25,31 @@ export class CorrectionsView {
     if (!voided && winner === previousWinner && !disqualified.includes(playerId)) return;
     const row = createElement('p', { 'data-question': `${question}` }, ...describeJudgement(judgement, playerId));
     row.classList.toggle('own', [previousWinner, winner, ...disqualified].includes(playerId));
+    this.#addRow(question, row);
+  }
+
+  /**
+   * A judgement's row takes precedence.
+   * @param {number} question
+   * @param {import('./notices.js').Notice} notice
+   */
+  showOwnResult(question, { title, detail }) {
+    if (this.#list.querySelector(`[data-question="${question}"]`)) return;
+    const text = `Question ${question}: ${title}${title.endsWith('!') ? '' : '.'} ${detail}`;
+    this.#addRow(question, createElement('p', { 'data-question': `${question}` }, text));
+  }
+
+  clearRows() {
+    this.#list.replaceChildren();
+    this.#list.hidden = true;
+    this.#winnersByQuestion.clear();
+  }
+
+  /**
+   * @param {number} question
+   * @param {HTMLElement} row
+   */
+  #addRow(question, row) {
     this.#list.querySelector(`[data-question="${question}"]`)?.remove();
     this.#list.prepend(row);
     // A change to the player's own result is never dropped.

@@ -2,13 +2,16 @@ import { joinRoom } from '../../sdk/index.js';
 import { getElement, setText } from '../shared/dom.js';
 import { CorrectionsView } from './corrections-view.js';
 import { addMediaListeners } from './media-view.js';
-import { describeConnection, describeProgress, describeResult } from './notices.js';
+import { describeConnection, describeProgress, describeRefusal, describeResult } from './notices.js';
 import { QuestionView } from './question-view.js';
 import { hideRanking, showRanking } from './ranking-view.js';
-/** @import { ConnectionState, JudgedOutcome, Player, Ruling } from '../../sdk/index.js' */
+/** @import { ConnectionState, JudgedOutcome, Player, RefusalReason, Ruling } from '../../sdk/index.js' */
 /** @import { Notice } from './notices.js' */
 
-/** @type {{question: number, hasReceipt?: boolean, ruling?: Ruling, judgement?: JudgedOutcome}} */
+/** A result that is replaced sooner than this counts as unread. */
+const MIN_READING_MS = 2000;
+
+/** @type {{question: number, updatedAtMs?: number, hasReceipt?: boolean, ruling?: Ruling, judgement?: JudgedOutcome, refusalReason?: RefusalReason}} */
 let displayed = { question: 0 };
 let playerId = '';
 let isSpectator = false;
@@ -36,11 +39,43 @@ function addListeners(player) {
    */
   function updateRound(question, changes) {
     if (question !== displayed.question) return;
-    displayed = { ...displayed, ...changes };
+    const refusalReason = player.getRound(question)?.refusalReason;
+    displayed = { ...displayed, ...changes, refusalReason, updatedAtMs: performance.now() };
     showRound(player, view);
   }
 
-  player.on('state', (state) => showConnectionState(state, player.closeReason));
+  /** @param {Ruling} ruling */
+  function listOwnResult(ruling) {
+    const result = applyJudgement(ruling, undefined);
+    const round = player.getRound(ruling.question);
+    if (result.voided || result.winner === playerId || ruling.you.status === 'refused') {
+      corrections.showOwnResult(ruling.question, describeResult(result, round, playerId));
+    }
+  }
+
+  /**
+   * After a reconnect, the next question follows a replayed result at once.
+   * @param {number} question
+   */
+  function replaceQuestion(question) {
+    const { ruling, judgement, refusalReason, updatedAtMs = -Infinity } = displayed;
+    if (ruling && (document.hidden || performance.now() - updatedAtMs < MIN_READING_MS)) {
+      if (judgement) {
+        corrections.recordResult(ruling);
+        corrections.showJudgement(judgement, playerId);
+        corrections.recordResult(judgement);
+      }
+      listOwnResult(ruling);
+      if (refusalReason) corrections.showOwnResult(ruling.question, describeRefusal(refusalReason));
+    }
+    displayed = { question };
+  }
+
+  player.on('state', (state) => {
+    // An ended session gets no further judgements. Only a closed room's outcomes are final.
+    if (describeConnection(state).detail && player.closeReason !== 'room_closed') corrections.clearRows();
+    showConnectionState(state, player.closeReason);
+  });
   player.on('welcome', (welcome) => {
     isSpectator = welcome.role === 'spectator';
     playerId = isSpectator ? '' : welcome.player_id;
@@ -51,7 +86,7 @@ function addListeners(player) {
     showNotice({ title: '' });
   });
   player.on('prompt', (prompt) => {
-    displayed = { question: prompt.question };
+    replaceQuestion(prompt.question);
     hideRanking();
     view.showPrompt(prompt);
     showRound(player, view);
@@ -60,15 +95,18 @@ function addListeners(player) {
   player.on('ruling', (ruling) => {
     const { question } = ruling;
     corrections.recordResult(ruling);
-    if (question < displayed.question) return;
-    if (question > displayed.question) displayed = { question };
+    if (question < displayed.question) return listOwnResult(ruling);
+    if (question > displayed.question) replaceQuestion(question);
     view.showRuledQuestion(question, player.getRound(question)?.prompt ?? 'Result');
     updateRound(question, { ruling });
   });
   player.on('cutoff', ({ cutoff_us }) => view.setCutoff(cutoff_us / 1000));
   player.on('answer', ({ question }) => updateRound(question));
   player.on('pass', ({ question }) => updateRound(question));
-  player.on('refusal', ({ question }) => updateRound(question));
+  player.on('refusal', ({ question, reason }) => {
+    if (question < displayed.question) corrections.showOwnResult(question, describeRefusal(reason));
+    updateRound(question);
+  });
   player.on('receipt', ({ question }) => updateRound(question, { hasReceipt: true }));
   player.on('judgement', (judgement) => {
     if (judgement.question < displayed.question) corrections.showJudgement(judgement, playerId);

@@ -52,7 +52,7 @@ const REFUSAL_EXPLANATIONS = {
  * @param {RefusalReason | undefined} reason
  * @returns {Notice}
  */
-function describeRefusal(reason) {
+export function describeRefusal(reason) {
   const detail = (reason && REFUSAL_EXPLANATIONS[reason]) ?? `The server refused it (${reason}).`;
   return { title: 'Answer not counted', detail, severity: 'failure' };
 }
@@ -127,6 +127,11 @@ function describeMissingAnswer({ you, cutoff_us: cutoffUs = Infinity }, round) {
   if (round?.refusalReason) return describeRefusal(round.refusalReason);
   if (round?.passCause) return PASS_NOTICES[round.passCause];
   if (round?.answer) return describeRefusal('late'); // Its refusal is still in transit.
-  if (cutoffUs < (round?.answerWindowMs ?? 0) * 1000) return PASS_NOTICES.cutoff;
+  if (cutoffUs < (round?.answerWindowMs ?? 0) * 1000) {
+    // Only the session that passed knows whether the player or the cutoff caused it.
+    return you.passed
+      ? { title: 'Someone was faster, or you passed', detail: 'The question closed without an answer from you.' }
+      : PASS_NOTICES.cutoff;
+  }
   return { title: 'No answer', detail: 'The question closed without an answer from you.' };
 }

@@ -25,6 +25,7 @@ export class QuestionView {
     this.#player = player;
     player.bindPass(this.#passButton);
     visualViewport?.addEventListener('resize', updateScrollability);
+    new ResizeObserver(updateScrollability).observe(document.body);
   }
 
   showWaiting() {

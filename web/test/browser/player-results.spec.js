@@ -1,8 +1,8 @@
 import { expect } from '@playwright/test';
 import { checkLayout, test } from './support/fixtures.js';
+import { PlayerPage } from './support/player-page.js';
 import { CAPITAL_QUESTION } from './support/questions.js';
 import { joinScriptedPlayers } from './support/scripted-players.js';
-/** @import { PlayerPage } from './support/player-page.js' */
 
 // Whatever a reloaded page shows must then have come from the server.
 test.use({ isStorageBlocked: true });
@@ -206,4 +206,26 @@ test('players are told of a judgement of an earlier question, and no control mov
   await room.callApi('PUT', 'questions/1/void', { reason: 'test' });
   await checkAcrossReload(bo, () => expect(boCorrections).toHaveText('Question 1 was voided. Nobody wins it.'));
   await checkLayout(bo.page, 'player-correction-ruled');
+});
+
+test('an unread result or judgement stays listed after the next prompt, until a removal', async ({ room, page }) => {
+  const player = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('ada'));
+  const corrections = page.locator('#corrections');
+  // A hidden page counts every result as unread, however slow the machine is.
+  await page.evaluate(() => void Object.defineProperty(document, 'hidden', { value: true }));
+  await room.openQuestion();
+  await expect.poll(() => player.sentMessages.some(({ type }) => type === 'displayed')).toBe(true);
+  await player.buzzer.click();
+  await expect(player.outcome).toContainText('You won!');
+  await room.openQuestion({ answer_window_ms: 100 });
+  await expect(corrections).toContainText('Question 1: You won!');
+
+  await room.waitForRuling();
+  await room.callApi('PUT', 'questions/2/void', { reason: 'review' });
+  await expect(player.outcome).toContainText('Question voided');
+  await room.openQuestion();
+  await expect(corrections).toContainText('Question 2 was voided');
+
+  await room.callApi('DELETE', 'players/ada');
+  await expect(corrections).toBeHidden();
 });

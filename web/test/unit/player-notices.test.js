@@ -25,3 +25,12 @@ for (const [name, { you, round, disqualified = [] }] of Object.entries(CASES)) {
     }
   });
 }
+
+test('a pass from another session is described with both possible causes', () => {
+  const result = { you: { status: 'no_answer', passed: true }, winner: 'bo', cutoff_us: 1000, disqualified: [] };
+  const round = { answerWindowMs: 5000 };
+  assert.equal(
+    describeResult(/** @type {any} */ (result), /** @type {any} */ (round), 'ada').title,
+    'Someone was faster, or you passed',
+  );
+});

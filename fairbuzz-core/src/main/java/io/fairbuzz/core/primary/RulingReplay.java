@@ -52,7 +52,7 @@ final class RulingReplay {
         this.archive = state.getArchive();
     }
 
-    /** Appends the player's last ruling to the welcome, unless the connection has it, and the current outcomes of that question
+    /** Appends the rulings that the connection may lack to the welcome, and the current outcomes of those questions
      * and of the player's recently judged ones. */
     void appendLastRuling(Player player, Attachment attachment) {
         Room room = requireNonNull(state.findRoom(roomId));
@@ -60,7 +60,7 @@ final class RulingReplay {
         // A connection that stayed open is owed every ruling that was published while it had no stream.
         int firstMissed = attachment.replayed
                 ? Math.max(attachment.knownRuling + 1, question - MAX_MISSED_RULING_COUNT)
-                : question;
+                : findFirstUnconfirmedRuling(player, attachment, question);
         for (int missed = firstMissed; missed < question; missed++) {
             appendRuling(player, attachment, missed);
         }
@@ -72,6 +72,25 @@ final class RulingReplay {
                 attachment.stream.appendMessage(new PrimaryMessage.Outcome(attachment.handle, notice));
             }
         }
+    }
+
+    /**
+     * Returns the earliest question whose ruling the session of a new connection may have missed. A response to a
+     * question confirms the rulings before it, because they precede its prompt on every connection.
+     */
+    private int findFirstUnconfirmedRuling(Player player, Attachment attachment, int lastQuestion) {
+        int minQuestion = attachment.startsSession ? lastQuestion : Math.max(1, lastQuestion - MAX_MISSED_RULING_COUNT);
+        int question = lastQuestion;
+        while (question > minQuestion && !hasResponded(player, question)) {
+            question--;
+        }
+        return question;
+    }
+
+    private boolean hasResponded(Player player, int question) {
+        RulingHeader header = archive.findRuling(roomId, question);
+        PlayerResult result = header == null ? null : archive.findResult(header, player.id);
+        return result != null && (result.passed() || result.judged() != null);
     }
 
     private boolean mayHavePlayed(Room room, Player player, int question) {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends a room's connections whose tokens have expired, but never during a question. */
 final class TokenExpiries {
+    /** A gateway reports an expiry at its next check of the connection, and the primary sends prompts until then. */
+    private static final long MAX_REPORT_DELAY_MICROS = 30_000_000;
+
     private final Roster roster;
     private final Map<Attachment, Player> expiredConnections = new LinkedHashMap<>();
 
@@ -18,7 +21,7 @@ final class TokenExpiries {
         this.roster = roster;
     }
 
-    /** Returns whether the token of {@code join} is valid, or may have been so when the {@code open} round began. */
+    /** Returns whether the token of {@code join} is valid, or may have counted as valid when the {@code open} round began. */
     static boolean admitsJoin(GatewayMessage.Join join, @Nullable Round open, long now) {
         if (join.tokenLifetimeMicros() > 0 || join.welcomed()) {
             return true;
@@ -28,10 +31,14 @@ final class TokenExpiries {
         }
         Participant participant =
                 open.getCommitted().findParticipant(join.identity().playerId());
+        if (participant == null || !participant.seated()) {
+            return false;
+        }
+        boolean wasPrompted =
+                participant.sessionHash() == join.identity().sessionHash() && !participant.promptWithheld();
+        long graceMicros = wasPrompted ? MAX_REPORT_DELAY_MICROS : 0;
         long ageMicros = open.getAge().getMaxMicros(now);
-        return participant != null
-                && participant.seated()
-                && (ageMicros == Durations.UNKNOWN || ageMicros >= -join.tokenLifetimeMicros());
+        return ageMicros == Durations.UNKNOWN || ageMicros + graceMicros >= -join.tokenLifetimeMicros();
     }
 
     /** Requires that the connection is welcomed. */

@@ -22,7 +22,14 @@ class OutcomeReplayTest {
         }
         shard.advanceMillis(2000);
 
-        assertThat(shard.joinPlayer(shard.gatewayA, "returning").frames).endsWith("outcome 1 count=1");
+        assertThat(shard.joinPlayer(shard.gatewayA, "returning").frames)
+                .containsExactly(
+                        "welcome",
+                        "ruling 1 winner=null NO_ANSWER",
+                        "outcome 1 count=1",
+                        "ruling 2 winner=null NO_ANSWER");
+        assertThat(shard.joinPlayer(shard.gatewayA, "returning", "session-2").frames)
+                .endsWith("outcome 1 count=1");
         assertThat(shard.joinPlayer(shard.gatewayA, "newcomer").frames).endsWith("ruling 2 winner=null NO_ANSWER");
     }
 

@@ -1,0 +1,60 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.stream.SessionIdentity;
+import org.junit.jupiter.api.Test;
+
+class RejoinTest {
+    final ShardFixture shard = new ShardFixture();
+
+    @Test
+    void reconnectGetsEveryRulingSinceTheLastResponse() {
+        var original = shard.joinPlayer(shard.gatewayA, "player");
+        for (int question = 1; question <= 2; question++) {
+            shard.openQuestion(question, 1000);
+            shard.advanceMillis(300);
+            original.sendAnswer(250);
+            shard.advanceMillis(100);
+        }
+        original.session.onClosed(false);
+        shard.joinPlayer(shard.gatewayB, "other");
+        shard.openQuestion(3, 100);
+        shard.advanceMillis(30_000);
+
+        assertThat(shard.joinPlayer(shard.gatewayB, "player").frames)
+                .containsExactly("welcome", "ruling 2 winner=player RANKED", "ruling 3 winner=null NO_ANSWER");
+    }
+
+    @Test
+    void promptedSessionReconnectsWithATokenThatExpiredBeforeTheOpening() {
+        long expiresAt = shard.now + 200_000;
+        var original = joinWithExpiry(expiresAt);
+        shard.advanceMillis(250);
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(10);
+        assertThat(original.frames).endsWith("prompt 1");
+        original.session.onClosed(false);
+
+        assertThat(joinWithExpiry(expiresAt).frames).containsExactly("welcome", "prompt 1");
+    }
+
+    @Test
+    void unpromptedSessionIsRefusedWithATokenThatExpiredBeforeTheOpening() {
+        long expiresAt = shard.now + 200_000;
+        joinWithExpiry(expiresAt).session.onClosed(false);
+        shard.advanceMillis(250);
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(100);
+
+        assertThat(joinWithExpiry(expiresAt).frames).containsExactly("close TOKEN_EXPIRED");
+    }
+
+    private TestConnection joinWithExpiry(long expiresAt) {
+        var connection = new TestConnection(shard);
+        connection.session = shard.gatewayB.core.joinRoom(
+                connection, SessionIdentity.ofPlayer(ShardFixture.ROOM, "player", "session-1"), expiresAt);
+        shard.advanceMillis(50);
+        return connection;
+    }
+}
