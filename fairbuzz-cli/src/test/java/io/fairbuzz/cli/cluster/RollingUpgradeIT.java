@@ -7,6 +7,7 @@ import io.fairbuzz.cli.launcher.JavaCommand;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.client.host.HostResponse;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
@@ -29,12 +30,11 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Replaces the nodes of release 0.2.0, whose launcher .ci/run passes in {@code FAIRBUZZ_PREVIOUS_BIN}, under load. */
+/** Replaces the nodes of an earlier release, whose launcher .ci/run passes in {@code FAIRBUZZ_PREVIOUS_BIN}, under load. */
 @Tag("slow")
 @Timeout(480)
 @EnabledIfEnvironmentVariable(named = "FAIRBUZZ_PREVIOUS_BIN", matches = ".+")
 class RollingUpgradeIT {
-    private static final int PREVIOUS_PROTOCOL_VERSION = 2;
     private static final int ROUND_COUNT = 40;
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final Duration UPGRADED_LOAD_DURATION = Duration.ofSeconds(30);
@@ -83,9 +83,11 @@ class RollingUpgradeIT {
                 var ordinaryLoad = BackgroundLoad.startLoad(manifestFile, ROUND_COUNT, ORDINARY_WORKLOAD);
                 var buzzerLoad = BackgroundLoad.startLoad(manifestFile, ROUND_COUNT, formatBuzzerWorkload(0));
                 var moderator = new BackgroundModerator(host)) {
+            int previousVersion = admin.getStatus().protocolVersion();
+            assertThat(previousVersion).isIn(NodeProtocol.VERSION_2, NodeProtocol.VERSION_3);
             for (NodeEntry node : manifest.nodes()) {
                 moderator.waitForFurtherRooms(8);
-                assertThat(admin.getStatus().protocolVersion()).isEqualTo(PREVIOUS_PROTOCOL_VERSION);
+                assertThat(admin.getStatus().protocolVersion()).isEqualTo(previousVersion);
                 upgradeNode(node);
                 int nodeIndex = manifest.nodes().indexOf(node);
                 Polling.waitUntil(
@@ -95,12 +97,14 @@ class RollingUpgradeIT {
                                 && admin.getStatus().risks().isEmpty(),
                         "no risk after the upgrade of " + node.nodeId(),
                         TIMEOUT);
-                if (nodeIndex < manifest.nodes().size() - 1) {
+                if (previousVersion >= NodeProtocol.VERSION_3) {
+                    waitUntilAllowlistIsAccepted(host, nodeIndex);
+                } else if (nodeIndex < manifest.nodes().size() - 1) {
                     assertAllowlistIsRefused(host, nodeIndex);
                 }
             }
             Polling.waitUntil(
-                    () -> admin.getStatus().protocolVersion() > PREVIOUS_PROTOCOL_VERSION,
+                    () -> admin.getStatus().protocolVersion() > previousVersion,
                     "a higher protocol_version",
                     TIMEOUT);
             for (int nodeIndex = 0; nodeIndex < manifest.nodes().size(); nodeIndex++) {
