@@ -8,3 +8,6 @@
 listeners. The server sees rendering as delay, so a slow page's close win can be flagged.
 
 **Test.** "excludes the time for which..." in `timing.test.js` and `media.test.js`.
+
+The first fix always timed from the frame's callback, which added script jitter to every reaction and failed the promise check.
+A frame whose callback runs within 16.7 ms keeps its vsync time, so that much rendering can still count as reaction.

@@ -3,6 +3,7 @@ import { MAX_WALL_CLOCK_CORRECTION_MS, Stopwatch } from './stopwatch.js';
 
 /** A page that gets no animation frame within this time is treated as hidden. */
 const ANIMATION_FRAME_TIMEOUT_MS = 1000;
+const FRAME_INTERVAL_MS = 1000 / 60;
 
 /**
  * Timing starts at most this long after a prompt with media. The server cannot tell decoding from an understated reaction,
@@ -49,6 +50,7 @@ export class Round {
   #isOpen;
   /** @type {Set<Press>} */
   #pendingPresses = new Set();
+  #receivedAtMs = performance.now();
   #latestDisplayAtMs = Infinity;
   /** @type {{atMs: number, stopwatch: Stopwatch} | undefined} */
   #display;
@@ -87,8 +89,12 @@ export class Round {
     } else if (document.hidden) {
       this.#startStopwatch(writtenAtMs);
     } else {
-      // A frame's timestamp is its vsync time, which precedes any script that delayed the frame.
-      requestAnimationFrame(() => this.#startStopwatch(performance.now()));
+      // A frame's timestamp is its vsync time, which does not hold if a script delayed the frame past the next vsync.
+      requestAnimationFrame((frameAtMs) => {
+        const scheduledAtMs = Math.max(frameAtMs, this.#receivedAtMs);
+        const nowMs = performance.now();
+        this.#startStopwatch(nowMs - scheduledAtMs > FRAME_INTERVAL_MS ? nowMs : scheduledAtMs);
+      });
       this.#timer = setTimeout(() => this.#startStopwatch(writtenAtMs), ANIMATION_FRAME_TIMEOUT_MS);
     }
   }

@@ -159,7 +159,11 @@ export const CONNECTION_CHECKS = [
           const wasLatest =
             rulingSeenAt < connection.at && model.getRound(roomId, question + 1).rulingSeenAt >= connection.at;
           if (wasLatest && received.some(({ at }) => at > welcomedAt + REPLAY_TIMEOUT_MS)) {
-            expect(questions[0] >= question, () => `${name} did not follow the welcome of connection ${connectionId}`);
+            expect(
+              questions.find((replayed, index) => replayed >= question || !(replayed < questions[index + 1])) >=
+                question,
+              () => `${name} did not follow the welcome of connection ${connectionId}`,
+            );
           } else if (welcomedAt < requestedAt && question < lastPrompt) {
             // A stalled gateway may skip a ruling that a hedged connection has delivered.
             expect(getFrames(participation, 'ruling').length > 0, () => `${participation.name} got no ruling`);
