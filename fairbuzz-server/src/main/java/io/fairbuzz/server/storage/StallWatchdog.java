@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  */
 public final class StallWatchdog {
     /** Time is counted in ticks of a second, so that a pause of the whole process counts as at most one. */
-    static final int TIMEOUT_TICK_COUNT = 20;
+    static final int TIMEOUT_TICK_COUNT = 30;
 
     public static final StallWatchdog INSTANCE = new StallWatchdog(message -> FatalError.halt(message, null));
 
