@@ -107,7 +107,7 @@ class StoredFormatUpgradeIT {
                 var client = StoredFixture.connectClient(cluster)) {
             assertThat(cluster.getLogFile("n1"))
                     .content()
-                    .contains("stored format 3, which needs Fairbuzz 0.3.0 or later");
+                    .contains("stored format 4, which needs Fairbuzz 0.4.0 or later");
             fixture.assertRestoredResponses(client);
         }
     }
