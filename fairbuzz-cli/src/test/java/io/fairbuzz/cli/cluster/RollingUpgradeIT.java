@@ -104,9 +104,7 @@ class RollingUpgradeIT {
                 }
             }
             Polling.waitUntil(
-                    () -> admin.getStatus().protocolVersion() > previousVersion,
-                    "a higher protocol_version",
-                    TIMEOUT);
+                    () -> admin.getStatus().protocolVersion() > previousVersion, "a higher protocol_version", TIMEOUT);
             for (int nodeIndex = 0; nodeIndex < manifest.nodes().size(); nodeIndex++) {
                 waitUntilAllowlistIsAccepted(host, nodeIndex);
             }
