@@ -21,7 +21,7 @@ class StallWatchdogTest {
             watchdog.watchOperation("a write", "file").close();
             runTicks(StallWatchdog.TIMEOUT_TICK_COUNT);
             assertThat(stalls).isEmpty();
-            assertThat(watchdog.getStallMillis()).isEqualTo(19_000);
+            assertThat(watchdog.getStallMillis()).isEqualTo((StallWatchdog.TIMEOUT_TICK_COUNT - 1) * 1000L);
             runTicks(1);
             assertThat(stalls).singleElement().asString().startsWith("a task in shard-1 has not returned");
         }
