@@ -5,10 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
 import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.client.player.PlayerClient;
+import io.fairbuzz.client.player.PlayerListener;
+import io.fairbuzz.client.player.PlayerSession;
+import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.host.Ruling;
+import io.fairbuzz.protocol.player.ServerMessage;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ClusterCommandsIT extends ClusterFixture {
@@ -33,6 +40,7 @@ class ClusterCommandsIT extends ClusterFixture {
         assertThat(runCommand("drain", "n1")).isZero();
         assertThat(waitUntilHealthy(3).controlMembers()).containsExactlyInAnyOrder("n2", "n3", "n4");
         assertThat(runCommand("status")).isZero();
+        assertJoinSucceedsThrough("n1");
 
         cluster.close();
         cluster = startCluster(4);
@@ -40,6 +48,25 @@ class ClusterCommandsIT extends ClusterFixture {
             String target = "/v1/rooms/" + expectedRuling.roomId() + "/questions/1/ruling?replica=local";
             assertThat(host.sendWithRetry("GET", target, null).join().decodeBody(Ruling.class))
                     .isEqualTo(expectedRuling);
+        }
+    }
+
+    private void assertJoinSucceedsThrough(String nodeId) throws Exception {
+        String endpoint =
+                "ws://" + getClientOptions(nodeId).nodeUrls().getFirst().getAuthority() + "/v1/play";
+        CompletableFuture<Void> welcomed = new CompletableFuture<>();
+        try (HostClient host = new HostClient(getClientOptions("n4"));
+                PlayerClient client = new PlayerClient()) {
+            String roomId = host.createRoom(RoomSettings.DEFAULT).join();
+            String token =
+                    host.createTokens(roomId, List.of("ada")).join().getFirst().token();
+            client.joinRoom(token, List.of(endpoint), new PlayerListener() {
+                @Override
+                public void onWelcome(PlayerSession session, ServerMessage.Welcome welcome) {
+                    welcomed.complete(null);
+                }
+            });
+            assertThat(welcomed).succeedsWithin(Duration.ofSeconds(30));
         }
     }
 

@@ -27,6 +27,12 @@ final class JoinAdmission {
                                 && committedSeat.replacedSessions().contains(sessionHash)))) {
             return DisconnectReason.SESSION_REPLACED;
         }
+        // Until the seat's last change is committed, the check above may miss the session that it replaced.
+        if (seated != null
+                && seated.sessionHash != sessionHash
+                && (committedSeat == null || committedSeat.sessionHash() != seated.sessionHash)) {
+            return DisconnectReason.STALE_JOIN;
+        }
         // A closed page's join can arrive after that of its reload, so a join that may be older is refused. A client
         // that still runs joins on a new connection.
         long openedEarliest = join.openedEarliest() == RemoteReading.NONE ? openedAt : join.openedEarliest();

@@ -27,6 +27,21 @@ class RejoinTest {
     }
 
     @Test
+    void replacedSessionDoesNotTakeTheSeatBackBeforeTheCommit() {
+        shard.joinPlayer(shard.gatewayB, "player", "older");
+        shard.commitsHeld = true;
+        var newer = shard.joinPlayer(shard.gatewayB, "player", "newer");
+        shard.advanceMillis(100);
+        shard.joinPlayer(shard.gatewayB, "player", "older");
+        shard.commitsHeld = false;
+        shard.advanceMillis(100);
+
+        assertThat(newer.frames).containsExactly("welcome");
+        assertThat(shard.joinPlayer(shard.gatewayB, "player", "older").frames)
+                .containsExactly("close SESSION_REPLACED");
+    }
+
+    @Test
     void promptedSessionReconnectsWithATokenThatExpiredBeforeTheOpening() {
         long expiresAt = shard.now + 200_000;
         var original = joinWithExpiry(expiresAt);
