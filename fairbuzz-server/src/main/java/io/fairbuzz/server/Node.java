@@ -71,6 +71,7 @@ public final class Node implements AutoCloseable {
     private final Duration shutdownTimeout;
     private final Duration warmUpTimeLimit;
     private final int defaultRetentionSeconds;
+    private final @Nullable String backupId;
     private final Duration erasureInterval;
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
     private volatile @Nullable ClusterAgent agent;
@@ -79,6 +80,8 @@ public final class Node implements AutoCloseable {
     private Node(Settings settings) {
         config = NodeConfig.parse(settings);
         clusterConfig = ClusterConfig.parse(settings);
+        backupId = settings.findValue("cluster.backup_id", ClusterConfig::parseBackupId)
+                .orElse(null);
         securityConfig = ClientSecurityConfig.parse(settings);
         replicationOptions = ReplicationOptions.parse(settings);
         eventLoopCount =
@@ -179,7 +182,7 @@ public final class Node implements AutoCloseable {
                 this::isReady,
                 () -> openClientPort.isDone() && openClientPort.join().isAcceptingJoins());
         HostApi hostApi = addComponent(new HostApi(
-                shardClient, cluster, control, transport, security, meters, health, defaultRetentionSeconds));
+                shardClient, cluster, control, transport, security, meters, health, defaultRetentionSeconds, backupId));
         EndpointSelector endpoints = new EndpointSelector(cluster);
         ClientPortOptions portOptions = new ClientPortOptions(
                 clientAddress,

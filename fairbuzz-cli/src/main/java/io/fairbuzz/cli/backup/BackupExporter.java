@@ -30,16 +30,19 @@ final class BackupExporter {
 
     /**
      * Saves everything that was committed before this call, and returns the number of shards. {@code file} appears only once it is
-     * complete and durable. The backup starts over if the node that exports a shard fails.
+     * complete and durable. The backup starts over if the node that exports a shard fails, or an upgrade ends.
      */
     int saveCluster(Path file) throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
+            ClusterStatus status = client.waitForCurrentStatus();
             try {
-                return writeFile(file);
+                return writeFile(file, status);
             } catch (IOException exception) {
+                // A page without a checkpoint is refused as invalid once the protocol version has risen.
+                String restartCode = usesCheckpoints(status) ? "checkpoint_lost" : "invalid_field";
                 if (attempt == MAX_ATTEMPT_COUNT
                         || !(exception.getCause() instanceof HostApiException refusal
-                                && refusal.getProblem().code().equals("checkpoint_lost"))) {
+                                && refusal.getProblem().code().equals(restartCode))) {
                     throw exception;
                 }
                 System.err.println("fairbuzz: restarting the backup: " + exception.getMessage());
@@ -47,13 +50,16 @@ final class BackupExporter {
         }
     }
 
-    private int writeFile(Path file) throws IOException, InterruptedException {
-        ClusterStatus status = client.waitForCurrentStatus();
+    /** While a node of release 0.2.0 is a member, the backup has the format which that release restores. */
+    private static boolean usesCheckpoints(ClusterStatus status) {
+        return status.protocolVersion() >= NodeProtocol.VERSION_3;
+    }
+
+    private int writeFile(Path file, ClusterStatus status) throws IOException, InterruptedException {
         if (status.shards().isEmpty()) {
             throw new IOException("the cluster has no shards yet");
         }
-        // While a node of release 0.2.0 is a member, the backup has the format which that release restores.
-        boolean usesCheckpoints = status.protocolVersion() >= NodeProtocol.VERSION_3;
+        boolean usesCheckpoints = usesCheckpoints(status);
         BackupFile.Index index = new BackupFile.Index(
                 usesCheckpoints ? BackupFile.FORMAT_VERSION : 1,
                 new TreeMap<>(),

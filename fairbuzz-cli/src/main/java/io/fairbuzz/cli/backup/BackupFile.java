@@ -1,8 +1,10 @@
 package io.fairbuzz.cli.backup;
 
 import io.fairbuzz.core.archive.BackupPage;
+import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.server.config.ClusterConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +12,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Map;
@@ -30,6 +34,8 @@ public final class BackupFile implements Closeable {
     static final String INDEX_ENTRY = "backup.json";
     /** The original cluster may have created shards after the backup; their IDs stay unused. */
     private static final int RESERVED_SHARD_COUNT = 10_000;
+
+    private static final Instant SHARD_ID_EPOCH = Instant.parse("2025-01-01T00:00:00Z");
 
     /** {@code pageCounts} is by shard ID. {@code signingKeyId} names the key that signed the cluster's certificates; null in version 1. */
     record Index(
@@ -60,8 +66,21 @@ public final class BackupFile implements Closeable {
                     "cluster.read_only_shards",
                     shards.stream().map(String::valueOf).collect(Collectors.joining(",")),
                     "cluster.first_shard_id",
-                    String.valueOf(Collections.max(shards) + RESERVED_SHARD_COUNT));
+                    String.valueOf(computeFirstShardId(Collections.max(shards), Instant.now())),
+                    "cluster.backup_id",
+                    backup.computeId());
         }
+    }
+
+    /**
+     * Returns an ID above those of the original cluster and of every earlier restore, of which the backup knows nothing. It counts
+     * seconds, because no cluster lastingly creates a shard in each. A clock that is behind {@code maxShardId} is not used.
+     */
+    static int computeFirstShardId(int maxShardId, Instant now) {
+        long elapsedSeconds = Duration.between(SHARD_ID_EPOCH, now).toSeconds();
+        return elapsedSeconds > maxShardId && elapsedSeconds <= ClusterConfig.MAX_FIRST_SHARD_ID
+                ? (int) elapsedSeconds
+                : maxShardId + RESERVED_SHARD_COUNT;
     }
 
     Path getPath() {
@@ -82,8 +101,19 @@ public final class BackupFile implements Closeable {
         return index.signingKeyId();
     }
 
-    byte[] readPage(int shard, int page) throws IOException {
-        return readEntry(zip, getEntryName(shard, page));
+    /** For format 1, whose releases left {@link #RESERVED_SHARD_COUNT} IDs unused after the shards that they restored. */
+    boolean isRestoredShard(int shard) {
+        return Collections.max(index.pageCounts().keySet()) >= shard + RESERVED_SHARD_COUNT;
+    }
+
+    BackupPage readPage(int shard, int page) throws IOException {
+        String name = getEntryName(shard, page);
+        try {
+            return BackupPage.decode(readEntry(zip, name));
+        } catch (MalformedDataException exception) {
+            throw new IOException(
+                    "cannot read the entry " + name + " of " + path + ": " + exception.getMessage(), exception);
+        }
     }
 
     /** Returns the SHA-256 of the file. */

@@ -179,7 +179,7 @@ class RestoreHistoryIT {
         try (var file = new BackupFile(backup);
                 var admin = new AdminClient(HostClientOptions.of(
                         List.of(URI.create(manifest.nodes().getFirst().httpUrl())), manifest.apiKey()))) {
-            byte[] page = file.readPage(0, file.getPageCounts().get(0) - 1);
+            byte[] page = file.readPage(0, file.getPageCounts().get(0) - 1).encode();
             admin.importPage(0, file.computeId(), 0, false, page);
             assertThatThrownBy(() -> admin.importPage(0, "0", 1, true, page))
                     .hasMessageContaining("holds another backup");

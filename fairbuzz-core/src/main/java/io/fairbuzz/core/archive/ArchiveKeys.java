@@ -40,10 +40,17 @@ final class ArchiveKeys {
     private static final List<Byte> ROOM_DATA = List.of(
             ROOM, HEADER, LATE_ANSWER, RESULTS, INDEX, DEPARTURE, QUESTION_BODY, JUDGEMENT, PLAYER, LATE_WINNER, MEDIA);
 
+    /** The prefixes whose room ID is followed by a question number. */
+    private static final List<Byte> QUESTION_DATA =
+            List.of(HEADER, LATE_ANSWER, RESULTS, INDEX, QUESTION_BODY, JUDGEMENT, LATE_WINNER);
+
     static final KeyRange ROOMS = KeyRange.ofPrefix(ROOM);
     static final KeyRange RULING_HEADERS = KeyRange.ofPrefix(HEADER);
     static final KeyRange DEPARTURES = KeyRange.ofPrefix(DEPARTURE);
     static final KeyRange QUESTION_BODIES = KeyRange.ofPrefix(QUESTION_BODY);
+    static final KeyRange JUDGEMENTS = KeyRange.ofPrefix(JUDGEMENT);
+    static final KeyRange RETENTION_CLOCKS = KeyRange.ofPrefix(RETENTION_CLOCK);
+    static final KeyRange TOMBSTONES = KeyRange.ofPrefix(TOMBSTONE);
     static final KeyRange PLAYERS = KeyRange.ofPrefix(PLAYER);
     static final KeyRange ROOM_CLAIMS = KeyRange.ofPrefix(ROOM_CLAIM);
     static final KeyRange FEED_GAPS = KeyRange.ofPrefix(FEED_GAP);
@@ -196,6 +203,10 @@ final class ArchiveKeys {
 
     static boolean isRoomData(byte[] key) {
         return ROOM_DATA.contains(key[0]);
+    }
+
+    static boolean isQuestionData(byte[] key) {
+        return QUESTION_DATA.contains(key[0]);
     }
 
     /** Requires a key whose prefix is followed by a room ID. */

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**
- * Corrects the room headers of one shard in a backup of format 1. That format was read in key order while the shard changed, and the
+ * Corrects the room headers of a shard that release 0.2.0 or earlier restored from a backup of format 1. That format was read in key order while the shard changed, and the
  * headers come first, so they may be older than the rulings and the feed, or missing.
  */
 public final class HeaderRepair {

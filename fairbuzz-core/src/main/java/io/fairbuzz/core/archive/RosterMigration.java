@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the rosters of a shard's replicas equal, once. Release 0.1.0 stored no roster, so after an upgrade a replica knows of a player
@@ -32,6 +33,17 @@ public final class RosterMigration {
                     ArchiveKeys.parseRoomId(stored.key()), ArchiveKeys.parseDepartedPlayerId(stored.key())));
             page = readValues(ArchiveKeys.DEPARTURES.startAfter(page.getLast().key()), MAX_PAGE_BYTES);
         }
+    }
+
+    /** Returns the roster entry that a value of format 1 implies, or null unless it is a departure. */
+    public static @Nullable StoredValue convertDeparture(StoredValue stored) {
+        if (!ArchiveKeys.DEPARTURES.contains(stored.key())) {
+            return null;
+        }
+        String playerId = ArchiveKeys.parseDepartedPlayerId(stored.key());
+        return new StoredValue(
+                ArchiveKeys.createPlayerKey(ArchiveKeys.parseRoomId(stored.key()), playerId),
+                new RosterEntry(playerId, true, null).encode());
     }
 
     /** For any thread. */

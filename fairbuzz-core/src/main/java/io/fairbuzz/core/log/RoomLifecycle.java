@@ -84,7 +84,12 @@ final class RoomLifecycle {
 
     /** Returns whether the room is due for deletion. */
     boolean expireRoom(@Nullable Room room, RoomExpiry expiry) {
-        if (room != null && room.isExpired(tick) && closeRoom(room, true)) {
+        // A backup of format 1 may hold the expiry of a room without its header.
+        if (room == null || room.getMetadata().retentionSeconds() == 0) {
+            rooms.deleteExpiry(expiry);
+            return false;
+        }
+        if (room.isExpired(tick) && closeRoom(room, true)) {
             recordActivity(room);
         }
         return checkExpiry(room, new LogRecord.CheckExpiry(expiry, true));

@@ -134,6 +134,21 @@ class RestoreTest {
                 .allMatch(room -> room.isClosed() && room.getLastRuled() == 1);
     }
 
+    @Test
+    void retentionKeepsARoomWhoseHeaderWasMissing() {
+        List<StoredValue> values = exportValues(original).stream().skip(2).toList(); // All but the headers.
+        HeaderRepair repair = new HeaderRepair(SETTINGS);
+        values.forEach(repair::addValue);
+        importPage("a", 0, false, values);
+        importPage("a", 1, true, repair.listCorrections());
+        restored.applyRecord(new LogRecord.AdvanceRetentionClock());
+
+        assertThat(restored.getArchive().getRooms().listExpiries(9))
+                .hasSize(2)
+                .noneMatch(expiry -> restored.applyRecord(new LogRecord.ExpireRoom(expiry)));
+        assertThat(restored.findRoom("open").isClosed()).isFalse();
+    }
+
     private void playRoom(String roomId) {
         original.applyRecord(new LogRecord.CreateRoom(roomId, SETTINGS, new RoomMetadata(null, 60)));
         original.applyRecord(

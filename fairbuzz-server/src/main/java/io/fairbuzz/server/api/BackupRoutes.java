@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Exports a checkpoint of a shard page by page, and imports such pages into a restored shard. */
 final class BackupRoutes {
@@ -32,10 +33,15 @@ final class BackupRoutes {
     private final RestoredShards restoredShards;
     private final ClusterView cluster;
 
-    BackupRoutes(ShardCalls shards, RestoredShards restoredShards, ClusterView cluster) {
+    /** Null if release 0.3.0 or earlier created the cluster. The first page then binds each shard. */
+    private final @Nullable String expectedBackupId;
+
+    BackupRoutes(
+            ShardCalls shards, RestoredShards restoredShards, ClusterView cluster, @Nullable String expectedBackupId) {
         this.shards = shards;
         this.restoredShards = restoredShards;
         this.cluster = cluster;
+        this.expectedBackupId = expectedBackupId;
     }
 
     List<Route> getRoutes() {
@@ -96,6 +102,12 @@ final class BackupRoutes {
         List<StoredValue> values = decodePage(request.body());
         if (!cluster.isReadOnly(shard)) {
             throw new ApiException(ErrorCode.IMPORT_REFUSED, "shard=" + shard + " was not created with --for-backup");
+        }
+        if (expectedBackupId != null && !expectedBackupId.equals(backupId)) {
+            throw new ApiException(
+                    ErrorCode.IMPORT_REFUSED,
+                    "shard=" + shard + " holds another backup, or awaits it: --for-backup named the file with SHA-256 "
+                            + expectedBackupId + ", but this file has " + backupId);
         }
         return restoredShards.importPage(shard, backupId, index, isLast, values).thenApply(progress -> {
             if (progress.phase() != RestoreProgress.Phase.EMPTY

@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The feed, as rulings alone or as all events. A partition is a shard, and a cursor is the last position that was read. */
@@ -67,13 +68,38 @@ final class FeedRoutes {
 
     private CompletableFuture<FullHttpResponse> readPartition(ApiRequest request, boolean rulingsOnly) {
         String id = request.getPathParameter("id");
-        HostRequest read = new HostRequest.GetFeed(
+        HostRequest.GetFeed read = new HostRequest.GetFeed(
                 request.getQueryInteger("after", 0, 0, MAX_CURSOR),
                 request.getPageLimit(HostLimits.DEFAULT_FEED_PAGE_SIZE),
                 request.getWaitMs(),
                 rulingsOnly);
-        return shards.callFeed(id, request.parseShardId("id"), read)
+        int shard = request.parseShardId("id");
+        return (isLostPartition(shard) ? readLostPartition(shard, read) : shards.callFeed(id, shard, read))
                 .thenApplyAsync(reply -> createPageResponse((HostReply.FeedPage) reply, rulingsOnly), workers);
+    }
+
+    /** Returns whether {@code shard} predates a restore, but is not in its backup. The first shard map has every restored shard. */
+    private boolean isLostPartition(int shard) {
+        return shard >= 0
+                && cluster.isReadOnly(shard)
+                && !cluster.getShardIds().isEmpty()
+                && cluster.getReplicas(shard).isEmpty();
+    }
+
+    /** No event follows the resume cursor, which no event ever had as its position. */
+    private static CompletableFuture<HostReply> readLostPartition(int shard, HostRequest.GetFeed read) {
+        if (read.after() != FeedGap.MIN_RESUME_POSITION) {
+            throw new ApiException(
+                            ErrorCode.NOT_IN_BACKUP,
+                            "the restored backup does not hold feed id=" + shard
+                                    + ", which may have been created after the backup")
+                    .withResumeCursor(FeedGap.MIN_RESUME_POSITION);
+        }
+        return new CompletableFuture<HostReply>()
+                .completeOnTimeout(
+                        new HostReply.FeedPage(List.of(), read.after(), false),
+                        read.waitMillis(),
+                        TimeUnit.MILLISECONDS);
     }
 
     private static FullHttpResponse createPageResponse(HostReply.FeedPage page, boolean rulingsOnly) {

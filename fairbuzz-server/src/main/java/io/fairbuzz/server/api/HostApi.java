@@ -20,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a node serves over HTTP, apart from the players' WebSocket. */
 public final class HostApi implements AutoCloseable {
@@ -32,7 +33,7 @@ public final class HostApi implements AutoCloseable {
     private final List<Route> routes = new ArrayList<>();
     private final HttpConnection.Services connectionServices;
 
-    /** {@code defaultRetentionSeconds} is 0 to keep rooms for ever. */
+    /** {@code defaultRetentionSeconds} is 0 to keep rooms for ever. A non-null {@code backupId} names the only backup that may be restored. */
     public HostApi(
             ShardClient shardClient,
             ClusterView cluster,
@@ -41,7 +42,8 @@ public final class HostApi implements AutoCloseable {
             ClientSecurity security,
             PrometheusMeterRegistry registry,
             NodeHealth health,
-            int defaultRetentionSeconds) {
+            int defaultRetentionSeconds,
+            @Nullable String backupId) {
         this(
                 shardClient,
                 cluster,
@@ -51,6 +53,7 @@ public final class HostApi implements AutoCloseable {
                 registry,
                 health,
                 defaultRetentionSeconds,
+                backupId,
                 MemoryLimits.DEFAULT);
     }
 
@@ -63,6 +66,7 @@ public final class HostApi implements AutoCloseable {
             PrometheusMeterRegistry registry,
             NodeHealth health,
             int defaultRetentionSeconds,
+            @Nullable String backupId,
             MemoryLimits limits) {
         int workerCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_WORKER_COUNT);
         // RequestDispatcher's limits bound the queue. Only a task that follows close() is discarded.
@@ -99,7 +103,7 @@ public final class HostApi implements AutoCloseable {
                         health,
                         workers)
                 .getRoutes());
-        routes.addAll(new BackupRoutes(shards, restoredShards, cluster).getRoutes());
+        routes.addAll(new BackupRoutes(shards, restoredShards, cluster, backupId).getRoutes());
         routes.addAll(new PageRoutes(workers).getRoutes());
         Gauge.builder("fairbuzz.ready", () -> health.isReady().getAsBoolean() ? 1 : 0)
                 .description("1 if the node is ready, else 0")

@@ -7,6 +7,7 @@ import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.server.cluster.ClusterView;
 import java.util.List;
 import java.util.Map;
@@ -48,13 +49,27 @@ final class RestoredShards {
                 .thenApply(reply -> ((HostReply.RestoreState) reply).progress());
     }
 
-    /** Returns the claim of {@code keyHash} in the backup, or the first of several. Fails while a restore is unfinished. */
+    /** Returns the newest claim of {@code keyHash} in the backup, unless the backup lacks its room. Fails while a restore is unfinished. */
     CompletableFuture<Optional<RoomClaim>> findClaim(String keyHash) {
         CompletableFuture<Optional<RoomClaim>> result = CompletableFuture.completedFuture(Optional.empty());
         for (int shard : listShardIds()) {
-            result = result.thenCombine(findClaim(shard, keyHash), (earlier, later) -> earlier.or(() -> later));
+            result = result.thenCombine(findClaim(shard, keyHash), (earlier, later) -> later.or(() -> earlier));
         }
-        return result;
+        return result.thenCompose(claim -> claim.isEmpty()
+                ? CompletableFuture.completedFuture(claim)
+                : isInBackup(claim.get().roomId()).thenApply(isInBackup -> claim.filter(_ -> isInBackup)));
+    }
+
+    /** A key is stored before its room, and exported after it. A deleted room is in the backup. */
+    private CompletableFuture<Boolean> isInBackup(String roomId) {
+        return shards.callRooms(RoomIds.parseShard(roomId), new HostRequest.GetRoom(roomId))
+                .thenApply(_ -> true)
+                .exceptionallyCompose(
+                        failure -> RequestDispatcher.unwrapFailure(failure) instanceof ApiException refusal
+                                        && (refusal.getCode() == ErrorCode.NOT_IN_BACKUP
+                                                || refusal.getCode() == ErrorCode.ROOM_DELETED)
+                                ? CompletableFuture.completedFuture(refusal.getCode() == ErrorCode.ROOM_DELETED)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Optional<RoomClaim>> findClaim(int shard, String keyHash) {

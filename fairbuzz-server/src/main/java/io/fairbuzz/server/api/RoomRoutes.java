@@ -85,7 +85,7 @@ final class RoomRoutes {
                                 reply -> describeCreation(roomId, key != null && ((HostReply.Created) reply).retry())));
     }
 
-    /** Returns the room that {@code key} names. Unless a restored backup holds it, a key is in the first writable shard, which stays the first as the cluster grows. */
+    /** Returns the room that {@code key} names. The first writable shard, which stays the first as the cluster grows, decides: it adopts the claim of a restored backup unless it has its own. */
     private CompletableFuture<String> claimRoomId(String key, RoomClaim claim) {
         int shard = cluster.getShardIds().stream()
                 .filter(id -> !cluster.isReadOnly(id))
@@ -94,10 +94,9 @@ final class RoomRoutes {
         String keyHash = HexFormat.of().formatHex(Sha256.hashText(key));
         return restoredShards
                 .findClaim(keyHash)
-                .thenCompose(restoredClaim -> restoredClaim
-                        .map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> shards.callShard(shard, new HostRequest.ClaimRoomId(keyHash, claim))
-                                .thenApply(reply -> ((HostReply.Claimed) reply).claim())))
+                .thenCompose(restoredClaim ->
+                        shards.callShard(shard, new HostRequest.ClaimRoomId(keyHash, restoredClaim.orElse(claim))))
+                .thenApply(reply -> ((HostReply.Claimed) reply).claim())
                 .thenApply(firstClaim -> {
                     if (!firstClaim.roomId().equals(claim.roomId())) {
                         placer.releaseRoom(claim.roomId());

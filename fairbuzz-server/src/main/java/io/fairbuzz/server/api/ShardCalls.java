@@ -104,12 +104,14 @@ final class ShardCalls {
             throw createAbsenceError(absentCode, subject);
         }
         if (cluster.getReplicas(shard).isEmpty()) {
-            if (cluster.isReadOnly(shard)) {
+            // The first shard map has every restored shard.
+            if (cluster.isReadOnly(shard) && !cluster.getShardIds().isEmpty()) {
                 throw createError(HostReply.Reason.NOT_IN_BACKUP, subject);
             }
             // The cached map may be stale, so only the control leader can tell that the shard does not exist.
             return admin.confirmMap().handle((_, failure) -> {
-                boolean isAbsent = failure == null && cluster.getReplicas(shard).isEmpty();
+                boolean isAbsent =
+                        failure == null && cluster.getReplicas(shard).isEmpty() && !cluster.isReadOnly(shard);
                 throw isAbsent
                         ? createAbsenceError(absentCode, subject)
                         : createError(HostReply.Reason.UNAVAILABLE, subject);

@@ -27,7 +27,7 @@ public record ClusterConfig(
         boolean rebalancesPlayers) {
     public static final int MAX_NODE_COUNT = 4096;
     /** A room ID holds at most 9 digits of its shard ID. */
-    private static final int MAX_FIRST_SHARD_ID = 999_000_000;
+    public static final int MAX_FIRST_SHARD_ID = 999_000_000;
 
     public static ClusterConfig parse(Settings settings) {
         List<Seed> seeds = settings.getList("cluster.seeds", Seed::parse);
@@ -61,6 +61,14 @@ public record ClusterConfig(
                 Duration.ofMillis(settings.getInt("cluster.rebuild_delay_ms", 60_000, 1000, 86_400_000)),
                 settings.getList("cluster.fallback_urls", NodeConfig::parseBaseUrl),
                 settings.getBoolean("cluster.rebalance_players", true));
+    }
+
+    /** A parser for {@code cluster.backup_id}. */
+    public static String parseBackupId(String text) {
+        if (!text.matches("[0-9a-f]{64}")) {
+            throw new IllegalArgumentException("expected the SHA-256 of the backup file, as 64 lowercase hex digits");
+        }
+        return text;
     }
 
     private static int parseReplicationFactor(String text) {

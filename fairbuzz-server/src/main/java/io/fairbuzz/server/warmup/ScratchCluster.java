@@ -105,7 +105,15 @@ final class ScratchCluster implements AutoCloseable {
         ShardHost shards = addComponent(new ShardHost(directory, replication, router, map, () -> true, meters));
         RoutingShardClient shardClient = addComponent(new RoutingShardClient(transport, map, shards));
         HostApi hostApi = addComponent(new HostApi(
-                shardClient, map, cluster, transport, security, meters, new NodeHealth(() -> true, () -> true), 0));
+                shardClient,
+                map,
+                cluster,
+                transport,
+                security,
+                meters,
+                new NodeHealth(() -> true, () -> true),
+                0,
+                null));
         ClientPort port = addComponent(ClientPort.start(
                 new ClientPortOptions(anyPort, 1, 1000, null, hostApi::configurePipeline, meters),
                 router,

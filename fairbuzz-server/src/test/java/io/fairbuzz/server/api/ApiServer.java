@@ -56,6 +56,7 @@ final class ApiServer implements ShardClient, AutoCloseable {
             meters,
             new NodeHealth(() -> ready, () -> acceptingJoins),
             0,
+            null,
             LIMITS);
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final HttpClient client =

@@ -1,0 +1,65 @@
+package io.fairbuzz.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.fairbuzz.cli.cluster.AdminClient;
+import io.fairbuzz.client.host.HostClientOptions;
+import io.fairbuzz.core.archive.BackupPage;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupExporterTest {
+    private volatile int protocolVersion = 2;
+
+    @Test
+    void startsOverWhenTheProtocolVersionRises(@TempDir Path directory) throws Exception {
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serveRequest);
+        server.start();
+        try (var client = new AdminClient(HostClientOptions.of(
+                List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "key"))) {
+            new BackupExporter(client).saveCluster(directory.resolve("backup"));
+        } finally {
+            server.stop(0);
+        }
+
+        try (var backup = new BackupFile(directory.resolve("backup"))) {
+            assertThat(backup.isFromCheckpoints()).isTrue();
+        }
+    }
+
+    /** The upgrade ends right after the first status. */
+    private void serveRequest(HttpExchange exchange) throws IOException {
+        String target = exchange.getRequestURI().toString();
+        if (target.equals("/v1/cluster")) {
+            String status = """
+                    {"protocol_version": %d, "control_leader": "n1", "shards": [{"shard": 0}]}""".formatted(protocolVersion);
+            protocolVersion = 4;
+            sendResponse(exchange, 200, status.getBytes(UTF_8));
+        } else if (target.contains("checkpoint_id=")) {
+            sendResponse(exchange, 200, new BackupPage(List.of()).encode());
+        } else if (target.contains("/backup")) {
+            sendResponse(exchange, 400, """
+                    {"status": 400, "code": "invalid_field", "detail": "checkpoint_id is required"}""".getBytes(UTF_8));
+        } else {
+            sendResponse(exchange, 200, """
+                    {"checkpoint_id": 1, "keys": [{"kid": "k", "kty": "OKP", "crv": "Ed25519", "x": "%s"}]}""".formatted("A".repeat(43)).getBytes(UTF_8));
+        }
+    }
+
+    private static void sendResponse(HttpExchange exchange, int status, byte[] body) throws IOException {
+        try (exchange) {
+            exchange.sendResponseHeaders(status, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.fairbuzz.core.archive;
+
+import io.fairbuzz.core.codec.BinaryReader;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reduces one shard in a backup of format 1 to one moment after the backup's start. That format was read in key order while the shard
+ * changed: the room headers, then the feed, then the rulings and judgements. The moment is the end of the feed, or else precedes the
+ * first event of a room that was created after its header would have been read.
+ */
+public final class BackupCut {
+    private record QuestionKey(String roomId, int question) {}
+
+    /** Has every room with a header or a tombstone. */
+    private final Map<String, Integer> lastRuledByRoom = new HashMap<>();
+
+    private final Set<String> closedRoomIds = new HashSet<>();
+    private final Map<QuestionKey, Integer> judgementCounts = new HashMap<>();
+    private long firstOmittedPosition = Long.MAX_VALUE;
+
+    /** The first pass over the shard's values. */
+    public void collectRoom(StoredValue stored) {
+        if (ArchiveKeys.ROOMS.contains(stored.key()) || ArchiveKeys.TOMBSTONES.contains(stored.key())) {
+            lastRuledByRoom.put(ArchiveKeys.parseRoomId(stored.key()), 0);
+        }
+    }
+
+    /** The second pass, in key order. */
+    public void collectEvent(StoredValue stored) {
+        long position = ArchiveKeys.parseFeedPosition(stored.key());
+        if (position == 0 || position >= firstOmittedPosition) {
+            return;
+        }
+        FeedItem item = FeedItem.read(new BinaryReader(stored.value()));
+        if (!lastRuledByRoom.containsKey(item.roomId())) {
+            firstOmittedPosition = position;
+            return;
+        }
+        switch (item.type()) {
+            case RULING -> lastRuledByRoom.put(item.roomId(), item.question());
+            case JUDGEMENT -> judgementCounts.put(new QuestionKey(item.roomId(), item.question()), item.sequence());
+            case ROOM_CLOSED -> closedRoomIds.add(item.roomId());
+            case ROOM_DELETED, LATE_WINNER -> {}
+        }
+    }
+
+    /** Returns the value as of the moment, or null if it is newer. Requires both passes. */
+    public @Nullable StoredValue convertValue(StoredValue stored) {
+        byte[] key = stored.key();
+        if (!ArchiveKeys.isRoomData(key)) {
+            return ArchiveKeys.parseFeedPosition(key) < firstOmittedPosition ? stored : null;
+        }
+        String roomId = ArchiveKeys.parseRoomId(key);
+        Integer lastRuled = lastRuledByRoom.get(roomId);
+        if (lastRuled == null || (ArchiveKeys.isQuestionData(key) && ArchiveKeys.parseQuestion(key) > lastRuled)) {
+            return null;
+        }
+        BinaryReader reader = new BinaryReader(stored.value());
+        if (ArchiveKeys.JUDGEMENTS.contains(key)) {
+            int count = judgementCounts.getOrDefault(new QuestionKey(roomId, ArchiveKeys.parseQuestion(key)), 0);
+            return StoredJudgement.read(reader).sequence() <= count ? stored : null;
+        }
+        if (ArchiveKeys.ROOMS.contains(key)) {
+            RoomHeader read = RoomHeader.read(reader);
+            RoomHeader header = RoomHeader.create(read.settings(), read.metadata(), read.activeTick())
+                    .withLastRuled(lastRuled);
+            return new StoredValue(key, (closedRoomIds.contains(roomId) ? header.withClosed(false) : header).encode());
+        }
+        return stored;
+    }
+}
