@@ -15,6 +15,8 @@ import { appendFileSync, readFileSync, truncateSync } from 'node:fs';
 
 /**
  * @typedef {object} Transaction
+ * @property {string} [showId] Set with `cursor` or `roomIds`.
+ * @property {(string | null)[]} [roomIds] The show's rooms by index; null for one that was deleted unknown to this ledger.
  * @property {string} [partition] Set with `cursor`, in the transaction of a feed page.
  * @property {string} [cursor]
  * @property {string[]} paidRoomIds Rooms whose wins are all in `payouts` or `heldPayouts`.
@@ -25,12 +27,14 @@ import { appendFileSync, readFileSync, truncateSync } from 'node:fs';
 
 /** Stands in for a database. Each line of the file is one transaction, which holds payouts and their feed cursor. */
 export class Ledger {
-  /** @type {Map<string, string>} */
-  cursors = new Map();
+  /** @type {Map<string, (string | null)[]>} By show ID. */
+  roomIds = new Map();
   /** @type {Set<string>} */
   paidRoomIds = new Set();
   /** @type {Map<string, HeldPayout>} By `review_id`. */
   heldPayouts = new Map();
+  /** @type {Map<string, string>} Each show has its own, because it skips the events of other shows. */
+  #cursors = new Map();
   #path;
 
   /** @param {string} path Only one process may use the file. */
@@ -42,6 +46,14 @@ export class Ledger {
     for (const transaction of readTransactions(path)) this.#applyTransaction(transaction);
   }
 
+  /**
+   * @param {string} showId
+   * @param {string} partition
+   */
+  getCursor(showId, partition) {
+    return this.#cursors.get(JSON.stringify([showId, partition]));
+  }
+
   /** @param {Transaction} transaction */
   commitTransaction(transaction) {
     appendFileSync(this.#path, `${JSON.stringify(transaction)}\n`, { flush: true });
@@ -49,8 +61,9 @@ export class Ledger {
   }
 
   /** @param {Transaction} transaction */
-  #applyTransaction({ partition, cursor, paidRoomIds, heldPayouts = [], decidedReviewId }) {
-    if (partition && cursor) this.cursors.set(partition, cursor);
+  #applyTransaction({ showId, roomIds, partition, cursor, paidRoomIds, heldPayouts = [], decidedReviewId }) {
+    if (showId && roomIds) this.roomIds.set(showId, roomIds);
+    if (cursor) this.#cursors.set(JSON.stringify([showId, partition]), cursor);
     for (const payout of heldPayouts) this.heldPayouts.set(payout.review.review_id, payout);
     if (decidedReviewId) this.heldPayouts.delete(decidedReviewId);
     for (const roomId of paidRoomIds) this.paidRoomIds.add(roomId);

@@ -5,7 +5,7 @@ import { Ledger } from './ledger.js';
 import { payWinners } from './payouts.js';
 import { publishPictures } from './pictures.js';
 import { replaceFile, ReviewQueue } from './reviews.js';
-import { runShow } from './rooms.js';
+import { createRooms, runShow } from './rooms.js';
 /** @import { Show } from './rooms.js' */
 
 const [manifestPath, showPath, stateDirectory] = process.argv.slice(2);
@@ -29,6 +29,7 @@ if (!existsSync(keysPath)) replaceFile(keysPath, JSON.stringify(await host.getSi
 const reviewQueue = new ReviewQueue(stateDirectory);
 const ledger = new Ledger(join(stateDirectory, 'ledger.jsonl'));
 await publishPictures(show, dirname(showPath), stateDirectory);
+await createRooms(host, show, ledger);
 
 const controller = new AbortController();
 await Promise.all([

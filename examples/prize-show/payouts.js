@@ -9,15 +9,17 @@ import { listReviews } from './reviews.js';
  * Pays the winners of each of the show's rooms when it closes, since no judgement can follow that. Holds a doubtful
  * win without approval: somebody else may have closed the room, or a late answer may have followed the review.
  * @param {HostClient} host
- * @param {Show} show
+ * @param {Show} show Its rooms must be in the ledger.
  * @param {{ledger: Ledger, reviewQueue: ReviewQueue, keySet: SigningKeySet, signal: AbortSignal}} options
  */
 export function payWinners(host, show, { ledger, reviewQueue, keySet, signal }) {
+  const roomIds = new Set(ledger.roomIds.get(show.id));
   return consumeFeed(host, {
-    loadCursor: (partition) => ledger.cursors.get(partition),
+    loadCursor: (partition) => ledger.getCursor(show.id, partition),
     signal,
     async handlePage(partition, { events, cursor }) {
-      const closedRoomIds = new Set(events.filter(({ type }) => type === 'room_closed').map(({ room_id }) => room_id));
+      const endEvents = events.filter(({ type }) => type === 'room_closed' || type === 'room_deleted');
+      const closedRoomIds = new Set(endEvents.map(({ room_id }) => room_id).filter((roomId) => roomIds.has(roomId)));
       const paidRoomIds = [];
       const payouts = [];
       /** @type {HeldPayout[]} */
@@ -25,9 +27,11 @@ export function payWinners(host, show, { ledger, reviewQueue, keySet, signal }) 
       for (const roomId of closedRoomIds) {
         if (ledger.paidRoomIds.has(roomId)) continue; // A restored room can close a second time.
         const room = await host.getRoom(roomId).catch(ignoreErrorCode('room_deleted'));
-        if (!room) console.warn(`room_id=${roomId} was deleted before this backend could read its winners`);
-        if (room?.name !== show.id) continue;
         paidRoomIds.push(roomId);
+        if (!room) {
+          console.warn(`room_id=${roomId} was deleted before this backend could read its winners`);
+          continue;
+        }
         const reviews = await listReviews(host, roomId);
         for (let question = 1; question <= room.last_question; question++) {
           const win = await readSignedWin(host, keySet, roomId, question);
@@ -38,7 +42,7 @@ export function payWinners(host, show, { ledger, reviewQueue, keySet, signal }) 
           else heldPayouts.push({ ...payout, review });
         }
       }
-      ledger.commitTransaction({ partition, cursor, paidRoomIds, payouts, heldPayouts });
+      ledger.commitTransaction({ showId: show.id, partition, cursor, paidRoomIds, payouts, heldPayouts });
     },
     onError(error) {
       // A bad signature or a failed write stops the backend.
@@ -76,11 +80,11 @@ async function readSignedWin(host, keySet, roomId, question) {
 }
 
 /**
- * @param {string} code
+ * @param {string[]} codes
  * @returns {(error: unknown) => undefined}
  */
-export function ignoreErrorCode(code) {
+export function ignoreErrorCode(...codes) {
   return (error) => {
-    if (!(error instanceof HostApiError) || error.code !== code) throw error;
+    if (!(error instanceof HostApiError) || !codes.includes(error.code)) throw error;
   };
 }

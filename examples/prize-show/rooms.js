@@ -9,6 +9,8 @@ import { listReviews } from './reviews.js';
 const POLL_INTERVAL_MS = 1000;
 /** One player whose download fails must not stop the show. */
 const PRELOAD_TIMEOUT_MS = 30_000;
+/** With `max_link_delay_ms`, the time in which a player who lost their connection resends an answer. */
+const RECONNECT_ALLOWANCE_MS = 8200;
 
 /**
  * `picture` is a path from the show's file. The other optional fields stand in for a moderator's decisions after the
@@ -24,39 +26,92 @@ const PRELOAD_TIMEOUT_MS = 30_000;
  */
 
 /**
+ * Creates the show's unpaid rooms, and saves their IDs before any can close. Only the ledger tells which rooms belong
+ * to the show: names are not unique, and a restore loses idempotency keys.
+ * @param {HostClient} host
+ * @param {Show} show
+ * @param {Ledger} ledger
+ */
+export async function createRooms(host, show, ledger) {
+  const roomIds = await Promise.all(
+    show.rooms.map(async (_, roomIndex) => {
+      const savedId = ledger.roomIds.get(show.id)?.[roomIndex];
+      if (savedId && ledger.paidRoomIds.has(savedId)) return savedId;
+      const room = await host
+        .createRoom({ name: show.id, idempotency_key: `${show.id}:${roomIndex}` })
+        .catch(ignoreErrorCode('room_deleted'));
+      return room?.room_id ?? savedId ?? null;
+    }),
+  );
+  ledger.commitTransaction({ showId: show.id, roomIds, paidRoomIds: [], payouts: [] });
+}
+
+/**
  * Plays all rooms, and deletes them once all are paid. Every call is idempotent, so a restarted backend repeats them.
+ * If a room fails, the others are still played and paid, and then the result rejects.
  * @param {HostClient} host
  * @param {Show} show
  * @param {Ledger} ledger
  * @param {ReviewQueue} reviewQueue
  */
 export async function runShow(host, show, ledger, reviewQueue) {
-  const results = await Promise.all(
+  /** @type {Set<string>} */
+  const endedRoomIds = new Set();
+  const results = await Promise.allSettled(
     show.rooms.map(async ({ players, questions }, roomIndex) => {
-      const room = await host
-        .createRoom({ name: show.id, idempotency_key: `${show.id}:${roomIndex}` })
-        .then(({ room_id }) => host.getRoom(room_id))
-        .catch(ignoreErrorCode('room_deleted'));
-      if (room && !room.closed && !ledger.paidRoomIds.has(room.room_id)) {
-        try {
-          if (room.last_question === 0) await invitePlayers(host, room.room_id, roomIndex, players);
-          if (room.last_question === 0) await announcePictures(host, room.room_id, questions);
-          await playQuestions(host, room.room_id, questions);
-          await waitUntil(() => applyDecisions(host, room.room_id, reviewQueue));
-          await host.closeRoom(room.room_id);
-        } catch (error) {
-          ignoreErrorCode('room_closed')(error); // By a moderator or by retention.
+      const roomId = ledger.roomIds.get(show.id)?.[roomIndex];
+      if (!roomId) return;
+      try {
+        const room = ledger.paidRoomIds.has(roomId) ? undefined : await host.getRoom(roomId);
+        if (room && !room.closed) {
+          if (room.last_question === 0) await invitePlayers(host, roomId, roomIndex, players);
+          if (room.last_question === 0) await announcePictures(host, roomId, questions);
+          await playQuestions(host, roomId, questions);
+          await closeAfterReview(host, roomId, room.max_link_delay_ms + RECONNECT_ALLOWANCE_MS, reviewQueue);
         }
+      } catch (error) {
+        ignoreErrorCode('room_closed', 'room_deleted')(error); // By a moderator or by retention.
       }
-      return room?.room_id;
+      endedRoomIds.add(roomId);
     }),
   );
-  const roomIds = results.filter((roomId) => roomId !== undefined);
+  const roomIds = [...endedRoomIds];
   await waitUntil(() => {
     settleHeldPayouts(ledger, reviewQueue);
-    return ledger.heldPayouts.size === 0 && roomIds.every((roomId) => ledger.paidRoomIds.has(roomId));
+    const isHolding = [...ledger.heldPayouts.values()].some(({ room_id }) => endedRoomIds.has(room_id));
+    return !isHolding && roomIds.every((roomId) => ledger.paidRoomIds.has(roomId));
   });
-  await Promise.all(roomIds.map((roomId) => host.deleteRoom(roomId)));
+  const errors = results.flatMap((result) => (result.status === 'rejected' ? [result.reason] : []));
+  if (errors.length > 0) throw new AggregateError(errors, `${errors.length} rooms of show id=${show.id} failed`);
+  await Promise.all(
+    roomIds.map((roomId) => host.deleteRoom(roomId).catch(ignoreErrorCode('not_in_backup', 'room_not_found'))),
+  );
+}
+
+/**
+ * Closing a room drops the answers that are still in flight, and one of them may make a winner doubtful. So unless
+ * every player responded to every question, the last review starts `lateAnswerWaitMs` after the last ruling.
+ * @param {HostClient} host
+ * @param {string} roomId
+ * @param {number} lateAnswerWaitMs
+ * @param {ReviewQueue} reviewQueue
+ */
+async function closeAfterReview(host, roomId, lateAnswerWaitMs, reviewQueue) {
+  /** @type {Set<number>} */
+  const incompleteQuestions = new Set();
+  let closeAtMs = 0;
+  await waitUntil(async () => {
+    for await (const { question, outcome } of host.listQuestions(roomId)) {
+      if (!outcome) return false; // A moderator has opened another question.
+      if (outcome.close_reason === 'all_responded' || incompleteQuestions.has(question)) continue;
+      incompleteQuestions.add(question);
+      closeAtMs = performance.now() + lateAnswerWaitMs;
+    }
+    const isWaitOver = performance.now() >= closeAtMs;
+    const isApproved = await applyDecisions(host, roomId, reviewQueue);
+    if (!isWaitOver || !isApproved) return false;
+    return (await host.closeRoom(roomId).then(() => true, ignoreErrorCode('question_open'))) ?? false;
+  });
 }
 
 /** A restored room takes no players, questions or bans, but can be judged and closed. */
@@ -110,7 +165,12 @@ async function playQuestions(host, roomId, plans) {
     if (!rebound) wrongPlayerIds = [];
     else if (winner !== null) wrongPlayerIds.push(winner);
     if (void_reason) await host.voidQuestion(roomId, question, void_reason);
-    for (const playerId of disqualified) await host.disqualifyPlayer(roomId, question, playerId, 'Broke the rules');
+    for (const playerId of disqualified) {
+      // A player who had no seat at the opening cannot win.
+      await host
+        .disqualifyPlayer(roomId, question, playerId, 'Broke the rules')
+        .catch(ignoreErrorCode('player_not_found'));
+    }
     for (const playerId of banned) await host.banPlayer(roomId, playerId, 'Broke the rules').catch(ignoreRestoredRoom);
     if (qualifier_count !== undefined)
       qualifierIds = (await selectQualifiers(host, roomId, question, qualifier_count)) ?? qualifierIds;

@@ -48,6 +48,7 @@ export async function verifyCertificate(certificate, keySet, expected) {
  */
 export async function verifyRuling(certificate, keySet, ruling) {
   const claims = await verifyCertificate(certificate, keySet, ruling);
+  checkField('digest', ruling.digest, claims.digest);
   checkField('ranking.length', ruling.ranking.length, ruling.ranked_count);
   for (const [index, { rank }] of ruling.ranking.entries()) checkField(`ranking[${index}].rank`, rank, index + 1);
   checkField('the computed digest', await computeDigest(ruling), claims.digest);

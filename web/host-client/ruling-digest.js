@@ -21,6 +21,7 @@ export async function computeDigest(ruling) {
     writer.writeInt64(entry.reaction_us);
     writer.writeString(entry.choice);
     writer.writeBoolean(entry.correct);
+    checkType(Array.isArray(entry.flags), entry.flags, 'an array');
     writer.writeInt32(entry.flags.length);
     for (const flag of entry.flags) writer.writeString(flag);
   }
@@ -44,6 +45,7 @@ class BinaryWriter {
 
   /** @param {boolean | null} value */
   writeBoolean(value) {
+    checkType(value === null || typeof value === 'boolean', value, 'a boolean or null');
     const offset = this.#appendBytes(1);
     this.#view.setInt8(offset, [false, true, null].indexOf(value));
   }
@@ -65,7 +67,7 @@ class BinaryWriter {
   /** @param {string | null} value */
   writeString(value) {
     if (value === null) return this.writeInt32(-1);
-    checkType(typeof value === 'string', value, 'a string or null');
+    checkType(typeof value === 'string' && !/\p{Surrogate}/u.test(value), value, 'a well-formed string or null');
     // One UTF-16 code unit takes at most 3 bytes of UTF-8.
     const offset = this.#appendBytes(4 + 3 * value.length);
     const { written } = ENCODER.encodeInto(value, this.#bytes.subarray(offset + 4));

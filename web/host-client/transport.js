@@ -69,6 +69,8 @@ export class RetryingTransport {
     let { url } = this;
     /** @type {HostApiError | undefined} */
     let lastError;
+    /** @type {Map<string, number>} When the `Retry-After` of each URL ends. */
+    const retryTimesMs = new Map();
     const sendAttempt = async () => {
       if (!lastError) url = this.url; // Another request may have failed over while this one was queued.
       const attemptTimeoutMs = Math.min(this.#attemptTimeoutMs + waitMs, deadlineMs - performance.now());
@@ -78,7 +80,10 @@ export class RetryingTransport {
       }
       const result = await runWithTimeout(attemptTimeoutMs, signal, (timeout) => this.#sendOnce(url, request, timeout));
       signal?.throwIfAborted();
-      if ('error' in result && RETRYABLE_STATUSES.includes(result.error.status)) url = this.#skipUrl(url);
+      if ('error' in result && RETRYABLE_STATUSES.includes(result.error.status)) {
+        retryTimesMs.set(url, performance.now() + result.retryAfterMs);
+        url = this.#skipUrl(url);
+      }
       return result;
     };
     for (let attemptCount = 1; ; attemptCount++) {
@@ -92,10 +97,19 @@ export class RetryingTransport {
       if (result.error.status !== 0 || !lastError?.status) lastError = result.error;
 
       const passCount = attemptCount / this.#urls.length;
-      const delayMs = Number.isInteger(passCount) ? Math.max(result.retryAfterMs, computeBackoffMs(passCount)) : 0;
+      const backoffEndMs = performance.now() + (Number.isInteger(passCount) ? computeBackoffMs(passCount) : 0);
+      const getStartMs = (/** @type {string} */ candidate) => Math.max(backoffEndMs, retryTimesMs.get(candidate) ?? 0);
+      url = this.#listUrlsFrom(url).reduce((best, next) => (getStartMs(next) < getStartMs(best) ? next : best));
+      const delayMs = getStartMs(url) - performance.now();
       if (performance.now() + delayMs >= deadlineMs - 1) throw lastError;
       if (delayMs > 0) await sleep(delayMs, signal);
     }
+  }
+
+  /** @param {string} firstUrl */
+  #listUrlsFrom(firstUrl) {
+    const index = Math.max(0, this.#urls.indexOf(firstUrl));
+    return [...this.#urls.slice(index), ...this.#urls.slice(0, index)];
   }
 
   /**

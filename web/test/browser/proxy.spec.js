@@ -40,9 +40,7 @@ for (const { signal, roundTripMs } of [
     const { primary } = await room.fetchStatus();
     const [failedNode] = cluster.nodes.filter((node) => node.node_id === primary);
     const [healthyNode] = cluster.nodes.filter((node) => node !== failedNode);
-    const portProbe = createServer();
-    const nginxAddress = `127.0.0.1:${await listenOnFreePort(portProbe)}`;
-    await once(portProbe.close(), 'close');
+    const nginxAddress = await findFreeAddress();
     const directory = mkdtempSync(join(tmpdir(), 'fairbuzz-nginx-'));
     const nodeAddresses = cluster.nodes.map((node) => new URL(node.http_url).host);
     const nginx = startNginx(directory, nginxAddress, nodeAddresses);
@@ -102,6 +100,32 @@ for (const { signal, roundTripMs } of [
       rmSync(directory, { recursive: true });
     }
   });
+}
+
+test('a host request with an Upgrade header fails while its node is down', async ({ playwright, cluster }) => {
+  const directory = mkdtempSync(join(tmpdir(), 'fairbuzz-nginx-'));
+  const address = await findFreeAddress();
+  const [, ...runningAddresses] = cluster.nodes.map((node) => new URL(node.http_url).host);
+  const nginx = startNginx(directory, address, [await findFreeAddress(), ...runningAddresses]);
+  const client = await playwright.request.newContext({ baseURL: `https://${address}`, ignoreHTTPSErrors: true });
+  try {
+    await expect(async () => expect((await client.get('/n2/healthz')).status()).toBe(200)).toPass();
+    for (const upgrade of ['h2c', 'websocket']) {
+      const response = await client.put('/n1/v1/rooms/r/bans/ana', { headers: { upgrade } });
+      expect(response.status()).toBe(503);
+    }
+  } finally {
+    await client.dispose();
+    await stopProcess(nginx);
+    rmSync(directory, { recursive: true });
+  }
+});
+
+async function findFreeAddress() {
+  const portProbe = createServer();
+  const port = await listenOnFreePort(portProbe);
+  await once(portProbe.close(), 'close');
+  return `127.0.0.1:${port}`;
 }
 
 /**

@@ -86,13 +86,28 @@ test('rejects a change to any field of a ruling', async () => {
     { flags: ['unexplained_delay'] },
   ];
   const changes = [
-    ...[{ room_id: 'r2' }, { question: 2 }, { cutoff_us: 1 }, { winner: null }, { digest: '00' }, { ranking: [] }],
+    ...[
+      { room_id: 'r2' },
+      { question: 2 },
+      { cutoff_us: 1 },
+      { winner: null },
+      { digest: '00' },
+      { digest: /** @type {any} */ (undefined) },
+      { ranking: [] },
+    ],
     ...[{ winner_verified: true }, { close_reason: 'all_responded' }, { close_reason: undefined }],
     ...entryChanges.map((change) => ({ ranking: [{ ...ENTRY, ...change }] })),
   ];
   for (const change of changes) {
     const verification = verifyRuling(createCertificate(), KEY_SET, { ...RULING, ...change });
     await assert.rejects(verification, { name: 'VerificationError' }, JSON.stringify(change));
+  }
+});
+
+test('gives no digest for values that would encode like others', async () => {
+  for (const change of [{ flags: '' }, { player_id: '\ud800' }, { choice: 'a\udc00' }, { correct: 'true' }]) {
+    const ruling = /** @type {any} */ ({ ...RULING, ranking: [{ ...ENTRY, ...change }] });
+    await assert.rejects(computeDigest(ruling), { name: 'VerificationError' }, JSON.stringify(change));
   }
 });
 

@@ -36,6 +36,22 @@ test('waits for Retry-After before it returns to a node', async (context) => {
   assert.equal(node.requests.length, 2);
 });
 
+test('waits for Retry-After of one node while the next is down', async (context) => {
+  const overloaded = { ...createProblem(503, 'unavailable'), headers: { 'retry-after': '1' } };
+  const node = await startFakeNode(context, (_, index) => (index === 0 ? overloaded : { status: 204 }));
+  const downNode = await startFakeNode(context, () => 'reset');
+  const startMs = performance.now();
+  await createHost([node, downNode]).createRoom();
+  assert.ok(performance.now() - startMs >= 990);
+});
+
+test('retries at other nodes while the Retry-After of the last node runs', async (context) => {
+  const node = await startFakeNode(context, (_, index) => (index < 2 ? 'reset' : { status: 204 }));
+  const overloadedNode = await startFakeNode(context, () => ({ status: 503, headers: { 'retry-after': '3600' } }));
+  await createHost([node, overloadedNode]).createRoom();
+  assert.equal(overloadedNode.requests.length, 1);
+});
+
 for (const date of ['Fri, 31 Dec 2100 23:59:59 GMT', 'Fri Dec 31 23:59:59 2100']) {
   test(`sends no retry if Retry-After is ${date}`, async (context) => {
     const node = await startFakeNode(context, () => ({ status: 503, headers: { 'retry-after': date } }));

@@ -47,16 +47,24 @@ class JavaClientsUpgradeIT {
         }
     }
 
+    /** For the current release, applies the upgrade step of the changelog's 0.4.0. */
+    private Path writeProgram(String classPath) throws Exception {
+        String source = Files.readString(Path.of(
+                getClass().getResource("/earlier-clients/PlayQuestion.java").toURI()));
+        if (classPath.equals(System.getProperty("java.class.path"))) {
+            source = source.replace(
+                    "Map.of(), (partition, page)", "partition -> null, (partition, previousCursor, page)");
+        }
+        return Files.writeString(directory.resolve("PlayQuestion.java"), source);
+    }
+
     private List<String> playQuestion(String classPath, ClusterManifest manifest) throws Exception {
         Path outputFile = directory.resolve("output");
         Process program = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
                         "-cp",
                         classPath,
-                        Path.of(getClass()
-                                        .getResource("/earlier-clients/PlayQuestion.java")
-                                        .toURI())
-                                .toString(),
+                        writeProgram(classPath).toString(),
                         manifest.nodes().getFirst().httpUrl(),
                         manifest.apiKey())
                 .redirectErrorStream(true)

@@ -52,18 +52,6 @@ public final class FeedConsumer implements AutoCloseable {
     }
 
     @FunctionalInterface
-    public interface PageHandler extends Handler {
-        /** Processes a non-empty page. After an exception, the partition is read again from the previous cursor. */
-        void handlePage(String partition, FeedPage page) throws Exception;
-    }
-
-    @FunctionalInterface
-    public interface EventHandler extends Handler {
-        /** See {@link PageHandler#handlePage}. */
-        void handleEvents(String partition, FeedEventPage page) throws Exception;
-    }
-
-    @FunctionalInterface
     public interface TransactionHandler<P> extends Handler {
         /** Processes a non-empty page in a transaction that replaces {@code previousCursor} with the page's cursor, and fails if the saved cursor is another. */
         void commitPage(String partition, @Nullable String previousCursor, P page) throws Exception;
@@ -122,47 +110,6 @@ public final class FeedConsumer implements AutoCloseable {
     public static FeedConsumer start(
             HostClient client, CursorLoader cursorLoader, TransactionHandler<FeedPage> handler) {
         return new FeedConsumer(client, cursorLoader, handler, createRulingReader(client, handler));
-    }
-
-    /**
-     * Starts consuming all events, at least once. A partition that {@code savedCursors} lacks is read from its start.
-     *
-     * @deprecated repeats a page whose transaction committed before the handler threw; pass a {@link CursorLoader}
-     */
-    @Deprecated
-    public static FeedConsumer startEvents(HostClient client, Map<String, String> savedCursors, EventHandler handler) {
-        return startAtLeastOnce(
-                client,
-                savedCursors,
-                handler,
-                createEventReader(client, (partition, previousCursor, page) -> handler.handleEvents(partition, page)));
-    }
-
-    /**
-     * Starts consuming rulings, at least once.
-     *
-     * @deprecated see {@link #startEvents(HostClient, Map, EventHandler)}
-     */
-    @Deprecated
-    public static FeedConsumer start(HostClient client, Map<String, String> savedCursors, PageHandler handler) {
-        return startAtLeastOnce(
-                client,
-                savedCursors,
-                handler,
-                createRulingReader(client, (partition, previousCursor, page) -> handler.handlePage(partition, page)));
-    }
-
-    /** Keeps the cursors in memory, and advances one only after its handler has returned. */
-    private static FeedConsumer startAtLeastOnce(
-            HostClient client, Map<String, String> savedCursors, Handler handler, PageReader reader) {
-        Map<String, String> cursors = new ConcurrentHashMap<>(savedCursors);
-        return new FeedConsumer(client, cursors::get, handler, (partition, cursor) -> {
-            Page page = reader.readPage(partition, cursor);
-            return new Page(page.cursor(), page.isEmpty(), previousCursor -> {
-                page.delivery().deliverPage(previousCursor);
-                cursors.put(partition, page.cursor());
-            });
-        });
     }
 
     /** Interrupts the handlers and waits for them. Leaves the client open. Must not be called from a handler. */

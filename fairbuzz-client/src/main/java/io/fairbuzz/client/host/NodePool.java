@@ -20,9 +20,15 @@ import org.jspecify.annotations.Nullable;
 /** The connections to one node. Confined to the client's event loop. */
 final class NodePool {
     private static final int MAX_CONNECTION_COUNT = 1_024;
+    /** As many as a node accepts. */
+    private static final int MAX_LONG_POLL_COUNT = 20_000;
+
     private static final long FAILURE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final List<NodeConnection> connections = new ArrayList<>();
+    private final List<NodeConnection> callConnections = new ArrayList<>();
+    /** Separate, because long polls occupy their connections for as long as questions are open. */
+    private final List<NodeConnection> longPollConnections = new ArrayList<>();
+
     private final EventLoop eventLoop;
     private final URI url;
     private final String pathPrefix;
@@ -51,10 +57,13 @@ final class NodePool {
     }
 
     CompletableFuture<HostResponse> sendCall(HostCall call, boolean isPipelined) {
-        NodeConnection connection = acquireConnection(isPipelined);
+        boolean isLongPoll = call.waitMs() > 0;
+        int maxConnectionCount = isLongPoll ? MAX_LONG_POLL_COUNT : MAX_CONNECTION_COUNT;
+        NodeConnection connection =
+                acquireConnection(isLongPoll ? longPollConnections : callConnections, maxConnectionCount, isPipelined);
         if (connection == null) {
             return CompletableFuture.failedFuture(
-                    new IOException("all " + MAX_CONNECTION_COUNT + " connections to " + url + " are busy"));
+                    new IOException("all " + maxConnectionCount + " connections to " + url + " are busy"));
         }
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, call.method(), pathPrefix + call.target(), Unpooled.wrappedBuffer(call.body()));
@@ -71,14 +80,15 @@ final class NodePool {
                 request, isPipelined, options.attemptTimeout().toMillis() + call.waitMs());
     }
 
-    private @Nullable NodeConnection acquireConnection(boolean isPipelined) {
+    private @Nullable NodeConnection acquireConnection(
+            List<NodeConnection> connections, int maxConnectionCount, boolean isPipelined) {
         connections.removeIf(NodeConnection::isClosed);
         for (NodeConnection connection : connections) {
             if (connection.canSend(isPipelined)) {
                 return connection;
             }
         }
-        if (connections.size() >= MAX_CONNECTION_COUNT) {
+        if (connections.size() >= maxConnectionCount) {
             return null;
         }
         NodeConnection connection = new NodeConnection(eventLoop, url, tlsContext);

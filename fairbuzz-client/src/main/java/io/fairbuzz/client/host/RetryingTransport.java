@@ -25,6 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
@@ -45,6 +46,7 @@ final class RetryingTransport implements AutoCloseable {
     private final Duration retryTimeout;
     private final int stride;
     private int rotationIndex;
+    private volatile boolean isClosed;
 
     RetryingTransport(HostClientOptions options) {
         retryTimeout = options.retryTimeout();
@@ -61,8 +63,8 @@ final class RetryingTransport implements AutoCloseable {
 
     CompletableFuture<HostResponse> sendOnce(int nodeIndex, HostCall call) {
         NodePool pool = pools.get(nodeIndex);
-        return CompletableFuture.completedFuture(call)
-                .thenComposeAsync(unused -> pool.sendCall(call, call.isPipelined()), eventLoop);
+        return registerResult(CompletableFuture.completedFuture(call)
+                .thenComposeAsync(unused -> pool.sendCall(call, call.isPipelined()), eventLoop));
     }
 
     CompletableFuture<HostResponse> sendWithRetry(HostCall call) {
@@ -78,18 +80,36 @@ final class RetryingTransport implements AutoCloseable {
     }
 
     /** Completes with the first response that is not retryable, or with the last outcome at the retry timeout. */
-    @SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
     private CompletableFuture<HostResponse> startRetryLoop(HostCall call, IntSupplier firstNodeSelector) {
         RetryLoop retryLoop = new RetryLoop(call);
-        unfinishedResults.add(retryLoop.result);
-        retryLoop.result.whenComplete((response, failure) -> unfinishedResults.remove(retryLoop.result));
-        eventLoop.execute(() -> retryLoop.startAttempt(1, firstNodeSelector.getAsInt()));
+        registerResult(retryLoop.result);
+        try {
+            eventLoop.execute(() -> retryLoop.startAttempt(1, firstNodeSelector.getAsInt()));
+        } catch (RejectedExecutionException e) {
+            failAsClosed(retryLoop.result);
+        }
         return retryLoop.result;
+    }
+
+    /** Either {@link #close} sees {@code result} in the set, or this method sees {@code isClosed}. */
+    @SuppressWarnings("UndefinedEquals") // CompletableFuture compares by identity.
+    private CompletableFuture<HostResponse> registerResult(CompletableFuture<HostResponse> result) {
+        unfinishedResults.add(result);
+        result.whenComplete((response, failure) -> unfinishedResults.remove(result));
+        if (isClosed) {
+            failAsClosed(result);
+        }
+        return result;
+    }
+
+    private static void failAsClosed(CompletableFuture<HostResponse> result) {
+        result.completeExceptionally(new IOException("the client is closed"));
     }
 
     @Override
     public void close() {
-        unfinishedResults.forEach(result -> result.completeExceptionally(new IOException("the client is closed")));
+        isClosed = true;
+        unfinishedResults.forEach(RetryingTransport::failAsClosed);
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 

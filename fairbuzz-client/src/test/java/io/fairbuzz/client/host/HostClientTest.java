@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -207,20 +208,66 @@ class HostClientTest {
     }
 
     @Test
-    @SuppressWarnings("deprecation")
-    void repeatsOnlyTheFailedPageWhenGivenInitialCursors() throws Exception {
-        client = new HostClient(startNodes(1, HostClientTest::serveEndlessFeed));
-        BlockingQueue<String> cursors = new SynchronousQueue<>();
-        AtomicInteger callCount = new AtomicInteger();
-        try (FeedConsumer unused = FeedConsumer.start(client, Map.of("0", "4"), (partition, page) -> {
-            cursors.put(page.cursor());
-            if (callCount.incrementAndGet() == 2) {
-                throw new AssertionError("injected");
+    void startsNoFeedWithoutACursorLoader() {
+        assertThat(FeedConsumer.class.getMethods())
+                .filteredOn(method -> method.getReturnType() == FeedConsumer.class)
+                .isNotEmpty()
+                .allSatisfy(method -> assertThat(method.getParameterTypes()).contains(FeedConsumer.CursorLoader.class));
+    }
+
+    @Test
+    void repeatsAnEventPageAfterAnError() throws Exception {
+        client = new HostClient(startNodes(1, exchange -> {
+            if (exchange.getRequestURI().getQuery() == null) {
+                sendJson(exchange, 200, new FeedPartitions(List.of("0")));
+            } else if (!exchange.getRequestURI().getQuery().contains("after=")) {
+                Map<String, String> event = Map.of("type", "room_closed", "room_id", "r");
+                sendJson(exchange, 200, Map.of("events", List.of(event), "cursor", "1"));
             }
-        })) {
-            assertThat(List.of(cursors.take(), cursors.take(), cursors.take(), cursors.take()))
-                    .containsExactly("5", "6", "6", "7");
+        }));
+        BlockingQueue<String> cursors = new LinkedBlockingQueue<>();
+        AtomicInteger callCount = new AtomicInteger();
+        try (FeedConsumer unused =
+                FeedConsumer.startEvents(client, partition -> null, (partition, previousCursor, page) -> {
+                    cursors.put(page.cursor());
+                    if (callCount.incrementAndGet() == 1) {
+                        throw new AssertionError("injected");
+                    }
+                })) {
+            assertThat(cursors.take()).isEqualTo("1");
+            assertThat(cursors.poll(15, TimeUnit.SECONDS)).isEqualTo("1");
         }
+        assertThat(callCount).hasValue(2);
+    }
+
+    @Test
+    void failsACallThatStartsDuringOrAfterClose() throws Exception {
+        client = new HostClient(startNodes(1, exchange -> {}));
+        CompletableFuture<?> callDuringClose = client.getRoom("r").exceptionallyCompose(failure -> client.getRoom("r"));
+        client.close();
+        assertThatThrownBy(() -> callDuringClose.get(10, TimeUnit.SECONDS)).hasMessageContaining("client is closed");
+        assertThatThrownBy(() -> client.getRoom("r").get(10, TimeUnit.SECONDS))
+                .hasMessageContaining("client is closed");
+    }
+
+    @Test
+    void longPollsLeaveConnectionsForOtherCalls() throws Exception {
+        int pollCount = 1_024;
+        Semaphore polls = new Semaphore(0);
+        client = new HostClient(startNodes(1, exchange -> {
+                    if (exchange.getRequestMethod().equals("GET")) {
+                        polls.release();
+                    } else {
+                        sendJson(exchange, 200, Map.of());
+                    }
+                })
+                .withTimeouts(Duration.ofMinutes(5), Duration.ofSeconds(5)));
+        List<CompletableFuture<?>> rulings = IntStream.range(0, pollCount)
+                .<CompletableFuture<?>>mapToObj(index -> client.awaitRuling("r" + index, 1))
+                .toList();
+        polls.acquire(pollCount);
+        assertThat(client.openQuestion("r", 1, QuestionBody.of("?")).get()).isFalse();
+        assertThat(rulings).noneMatch(CompletableFuture::isDone);
     }
 
     @Test
