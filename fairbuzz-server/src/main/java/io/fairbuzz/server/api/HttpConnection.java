@@ -54,6 +54,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private static final class Exchange {
         final Cancellation cancellation;
+        String authorization = "";
         boolean keepAlive;
         boolean crossOrigin;
         long bodyByteCount;
@@ -170,6 +171,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 throw createBodySizeError();
             }
             exchange.request = request;
+            exchange.authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
             if (request.route().access() != Access.PUBLIC) {
                 exchange.body = new RequestBody(services.requestBodies(), declaredBytes);
             }
@@ -187,7 +189,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private Access authenticateRequest(ChannelHandlerContext context, HttpRequest head) {
-        Access granted = services.router().getAccess(head);
+        Access granted = services.router().getAccess(head.headers().get(HttpHeaderNames.AUTHORIZATION, ""));
         if (granted != Access.PUBLIC && responseBudget != services.hostResponses()) {
             responseBudget.setUsage(context.channel(), 0);
             responseBudget = services.hostResponses();
@@ -220,6 +222,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void dispatchExchange(ChannelHandlerContext context, Exchange exchange) {
         ApiRequest request = exchange.request;
         if (request == null) {
+            return;
+        }
+        try {
+            // The key may have been removed while the body arrived.
+            Router.requireAccess(
+                    services.router().getAccess(exchange.authorization),
+                    request.route().access());
+        } catch (ApiException rejection) {
+            rejectExchange(context, exchange, rejection);
             return;
         }
         exchange.request = null;

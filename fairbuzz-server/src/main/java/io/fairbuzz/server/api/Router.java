@@ -29,9 +29,8 @@ final class Router {
         this.security = security;
     }
 
-    /** Returns the privilege of the request's API key. */
-    Access getAccess(HttpRequest head) {
-        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    /** Returns the privilege of the API key in the value of an Authorization header. */
+    Access getAccess(String header) {
         return header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
                 ? security.getAccess(header.substring(BEARER_PREFIX.length()).strip())
                 : Access.PUBLIC;
@@ -110,7 +109,7 @@ final class Router {
         }
     }
 
-    private static void requireAccess(Access granted, Access required) {
+    static void requireAccess(Access granted, Access required) {
         if (granted.includes(required)) {
             return;
         }

@@ -16,11 +16,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,7 +26,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +34,8 @@ import org.slf4j.event.Level;
 /** API keys, player tokens and TLS of the client port. Thread-safe. Changed files take effect without a restart. */
 public final class ClientSecurity implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientSecurity.class);
-    private static final int RELOAD_INTERVAL_SECONDS = 2;
+    /** A revocation in an invalid file takes two reads. */
+    private static final int RELOAD_INTERVAL_SECONDS = 1;
 
     private final ScheduledExecutorService reloadExecutor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("key-reload").daemon().factory());
@@ -45,8 +43,8 @@ public final class ClientSecurity implements AutoCloseable {
     private final @Nullable ReloadingValue<ClientTls> tlsContext;
     private final String stampKey;
 
-    /** Keys that were deleted from a key file that is invalid, so that a typo cannot undo their revocation. */
-    private volatile Set<String> revokedApiKeys = Set.of();
+    /** See {@link KeyRevocations#findDeletedKeys}. */
+    private volatile Map<String, String> revokedApiKeys = Map.of();
 
     /** As of the start or the last reload. */
     private volatile @Nullable String certificateProblem;
@@ -95,7 +93,7 @@ public final class ClientSecurity implements AutoCloseable {
 
     /** Returns the privilege of {@code apiKey}: {@link Access#PUBLIC} for an unknown key. */
     public Access getAccess(String apiKey) {
-        if (containsKey(revokedApiKeys, apiKey)) {
+        if (containsKey(revokedApiKeys.values(), apiKey)) {
             return Access.PUBLIC;
         }
         KeyFile currentKeys = keys.get();
@@ -148,9 +146,11 @@ public final class ClientSecurity implements AutoCloseable {
     public SecurityReport createReport() {
         KeyFile currentKeys = keys.get();
         List<String> problems = new ArrayList<>();
-        listReloadFailures()
-                .forEach(failure ->
-                        problems.add("A changed file is invalid, so its previous content is in use: " + failure + "."));
+        Optional.ofNullable(keys.findReloadFailure())
+                .ifPresent(failure -> problems.add(describeReloadFailure(failure) + describeRevocations()));
+        Optional.ofNullable(tlsContext)
+                .map(ReloadingValue::findReloadFailure)
+                .ifPresent(failure -> problems.add(describeReloadFailure(failure)));
         if (!currentKeys.stampKey().equals(stampKey)) {
             problems.add(
                     "The stamp_key of client.keys_file differs from the one in use. Restore it, or stop all nodes before you start any.");
@@ -166,6 +166,11 @@ public final class ClientSecurity implements AutoCloseable {
                         computeFingerprint(currentKeys.tokenKeys()),
                         "signing_keys",
                         computeFingerprint(currentKeys.signingKeys()),
+                        "token_keys[0]",
+                        computeFingerprint(currentKeys.tokenKeys().subList(0, 1)),
+                        "signing_keys[0]",
+                        computeFingerprint(
+                                currentKeys.signingKeys().stream().limit(1).toList()),
                         "publish_stamp_key",
                         Boolean.toString(currentKeys.listSigningSecrets().contains(currentKeys.stampKey())),
                         SecurityReport.STAMP_KEY_FIELD,
@@ -195,7 +200,7 @@ public final class ClientSecurity implements AutoCloseable {
 
     /** Returns whether a file on disk is invalid, so that its previous content is still in use. */
     boolean hasReloadFailure() {
-        return !listReloadFailures().isEmpty();
+        return keys.findReloadFailure() != null || (tlsContext != null && tlsContext.findReloadFailure() != null);
     }
 
     @Override
@@ -205,11 +210,18 @@ public final class ClientSecurity implements AutoCloseable {
 
     void reloadFiles() {
         keys.reloadIfChanged();
-        List<ByteBuffer> rejectedContents = keys.getRejectedContents();
-        Set<String> deletedKeys = new HashSet<>(rejectedContents.isEmpty() ? Set.of() : revokedApiKeys);
-        rejectedContents.forEach(content -> deletedKeys.addAll(
-                keys.get().findDeletedApiKeys(UTF_8.decode(content.duplicate()).toString())));
-        revokedApiKeys = deletedKeys;
+        if (keys.findReloadFailure() == null) {
+            revokedApiKeys = Map.of();
+        }
+        for (ByteBuffer content : keys.getRejectedContents()) {
+            KeyRevocations.findDeletedKeys(
+                            keys.get(), UTF_8.decode(content.duplicate()).toString())
+                    .filter(deletedKeys -> !deletedKeys.equals(revokedApiKeys))
+                    .ifPresent(deletedKeys -> {
+                        revokedApiKeys = deletedKeys;
+                        LOGGER.warn("client.keys_file is invalid; refused previous keys: {}", deletedKeys.keySet());
+                    });
+        }
         if (tlsContext != null) {
             tlsContext.reloadIfChanged();
             checkCertificate(tlsContext.get());
@@ -236,10 +248,16 @@ public final class ClientSecurity implements AutoCloseable {
         return false;
     }
 
-    private List<String> listReloadFailures() {
-        return Stream.of(keys.findReloadFailure(), tlsContext == null ? null : tlsContext.findReloadFailure())
-                .filter(Objects::nonNull)
-                .toList();
+    private static String describeReloadFailure(String failure) {
+        return "A changed file is invalid, so its previous content is in use: " + failure + ".";
+    }
+
+    private String describeRevocations() {
+        Set<String> positions = revokedApiKeys.keySet();
+        return positions.isEmpty()
+                ? ""
+                : " These previous keys are refused, because the edit deleted them: " + String.join(", ", positions)
+                        + ".";
     }
 
     private static String computeFingerprint(List<String> secrets) {

@@ -4,8 +4,6 @@ import io.fairbuzz.server.transport.PemFiles;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
@@ -13,7 +11,6 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -63,13 +60,11 @@ record ClientTls(SslContext context, Instant notBefore, Instant notAfter) {
      */
     static ClientTls loadFiles(Path certificateFile, Path privateKeyFile, @Nullable ClientTls previous)
             throws IOException {
-        try (InputStream input = Files.newInputStream(certificateFile)) {
-            X509Certificate[] chain = CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-                    .map(X509Certificate.class::cast)
-                    .toArray(X509Certificate[]::new);
+        try {
+            X509Certificate[] chain = PemFiles.readCertificates(certificateFile).toArray(X509Certificate[]::new);
             PrivateKey privateKey = PemFiles.readPrivateKey(privateKeyFile);
             // A renewal replaces the two files one after the other, and Netty accepts a mismatched pair.
-            if (chain.length == 0 || !isKeyPair(chain[0].getPublicKey(), privateKey)) {
+            if (!isKeyPair(chain[0].getPublicKey(), privateKey)) {
                 throw new InvalidKeyException("the private key does not match the first certificate");
             }
             ClientTls loaded = new ClientTls(

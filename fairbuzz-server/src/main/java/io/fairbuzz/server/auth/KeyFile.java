@@ -12,9 +12,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,19 +97,6 @@ public record KeyFile(
                         .distinct()
                         .toList()
                 : signingKeys;
-    }
-
-    /**
-     * Returns the API keys that were deleted from {@code invalidText}, a later version of this file. Returns none if the
-     * text may be truncated or unrelated, or if an escape sequence could hide a key.
-     */
-    Set<String> findDeletedApiKeys(String invalidText) {
-        if (!invalidText.contains(stampKey) || !invalidText.strip().endsWith("}") || invalidText.contains("\\")) {
-            return Set.of();
-        }
-        return Stream.concat(apiKeys.stream(), readOnlyApiKeys.stream())
-                .filter(key -> !invalidText.contains(key))
-                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Omits the secrets. */

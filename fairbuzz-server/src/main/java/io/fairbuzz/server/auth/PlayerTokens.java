@@ -6,6 +6,7 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jwt.JWTClaimNames;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import java.text.ParseException;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,7 @@ final class PlayerTokens {
             }
             for (String key : keys) {
                 if (jwt.verify(new MACVerifier(key))) {
-                    return readClaims(jwt.getJWTClaimsSet(), now);
+                    return readClaims(jwt.getPayload().toJSONObject(), now);
                 }
             }
             return null;
@@ -70,14 +72,15 @@ final class PlayerTokens {
         }
     }
 
-    private static @Nullable PlayerToken readClaims(JWTClaimsSet claims, Instant now) throws ParseException {
+    private static @Nullable PlayerToken readClaims(Map<String, Object> payload, Instant now) throws ParseException {
+        JWTClaimsSet claims = JWTClaimsSet.parse(payload);
         String playerId = claims.getSubject();
         String roomId = claims.getStringClaim(ROOM_CLAIM);
-        Date expiry = claims.getExpirationTime();
-        Date notBefore = claims.getNotBeforeTime();
-        boolean hasStarted = notBefore == null || !now.plus(MAX_CLOCK_SKEW).isBefore(notBefore.toInstant());
-        boolean isForThisService =
-                claims.getAudience().isEmpty() || claims.getAudience().contains(AUDIENCE);
+        Instant expiry = readTime(payload, JWTClaimNames.EXPIRATION_TIME);
+        Instant notBefore = readTime(payload, JWTClaimNames.NOT_BEFORE);
+        boolean hasStarted = notBefore == null || !now.plus(MAX_CLOCK_SKEW).isBefore(notBefore);
+        boolean isForThisService = payload.get(JWTClaimNames.AUDIENCE) == null
+                || claims.getAudience().contains(AUDIENCE);
         String role = Objects.requireNonNullElse(claims.getStringClaim(ROLE_CLAIM), PLAYER_ROLE);
         if (expiry == null
                 || !hasStarted
@@ -91,8 +94,15 @@ final class PlayerTokens {
             case PLAYER_ROLE, SPECTATOR_ROLE ->
                 new PlayerToken(
                         new PlayerIdentity(roomId, playerId, role.equals(SPECTATOR_ROLE)),
-                        Duration.between(now, expiry.toInstant()));
+                        Duration.between(now, expiry));
             default -> null;
         };
+    }
+
+    /** The library's conversion to milliseconds overflows; this cast saturates. */
+    private static @Nullable Instant readTime(Map<String, Object> payload, String claim) {
+        return payload.get(claim) instanceof Number seconds
+                ? Instant.ofEpochMilli((long) (seconds.doubleValue() * 1000))
+                : null;
     }
 }

@@ -27,6 +27,7 @@ final class ReloadingValue<T> implements Supplier<T> {
     private final Loader<T> loader;
     private List<ByteBuffer> loadedContents;
     private List<ByteBuffer> lastContents;
+    private boolean isStable;
     private volatile T value;
     private volatile @Nullable String lastFailure;
 
@@ -49,14 +50,19 @@ final class ReloadingValue<T> implements Supplier<T> {
         return lastFailure;
     }
 
-    /** Returns the contents that were last read if the loader refused them, and otherwise an empty list. */
+    /**
+     * Returns the contents that the loader refused, once two reads in a row have found them, because a single read may
+     * have overlapped a write. Otherwise returns an empty list.
+     */
     synchronized List<ByteBuffer> getRejectedContents() {
-        return lastContents.equals(loadedContents) ? List.of() : lastContents;
+        return isStable && !lastContents.equals(loadedContents) ? lastContents : List.of();
     }
 
     synchronized void reloadIfChanged() {
         try {
-            lastContents = readContents(files);
+            List<ByteBuffer> contents = readContents(files);
+            isStable = contents.equals(lastContents);
+            lastContents = contents;
             if (!lastContents.equals(loadedContents)) {
                 value = loader.loadValue(value);
                 loadedContents = lastContents;

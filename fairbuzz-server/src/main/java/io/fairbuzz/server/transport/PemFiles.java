@@ -3,16 +3,19 @@ package io.fairbuzz.server.transport;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.fairbuzz.protocol.files.DurableFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Collection;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.openssl.PEMKeyPair;
@@ -23,20 +26,27 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
 /** Reads and writes certificates and PKCS #8 private keys as PEM files that only their owner can read. */
 public final class PemFiles {
+    /** Also matches a first line that the end of the file cuts short. */
+    private static final Pattern BLOCK_START = Pattern.compile("(?m)^-----BEGIN CERTIFICATE|^-[-A-Z ]{0,20}\\z");
+
     private PemFiles() {}
 
-    /** Returns at least one certificate. */
-    static List<X509Certificate> readCertificates(Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            List<X509Certificate> certificates =
-                    CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-                            .map(X509Certificate.class::cast)
-                            .distinct()
-                            .toList();
+    /** Returns at least one certificate. Refuses a file with an incomplete block, which the JDK skips silently. */
+    public static List<X509Certificate> readCertificates(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        try {
+            Collection<? extends Certificate> certificates =
+                    CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(content));
             if (certificates.isEmpty()) {
                 throw new CertificateException("the file is empty");
             }
-            return certificates;
+            if (BLOCK_START.matcher(new String(content, US_ASCII)).results().count() > certificates.size()) {
+                throw new CertificateException("block " + (certificates.size() + 1) + " is truncated or damaged");
+            }
+            return certificates.stream()
+                    .map(X509Certificate.class::cast)
+                    .distinct()
+                    .toList();
         } catch (CertificateException e) {
             throw new IOException(file + " is not a PEM certificate: " + e.getMessage(), e);
         }

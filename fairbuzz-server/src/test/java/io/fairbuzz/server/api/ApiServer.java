@@ -31,14 +31,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** The host API on a loopback port, over scripted shards. {@link #call} checks each exchange against the OpenAPI document. */
-final class ApiServer implements ShardClient, AutoCloseable {
+class ApiServer implements ShardClient, AutoCloseable {
     static final String ROOM_ID = "r1-0123456789abcdef";
     static final String ROOM_PATH = "/v1/rooms/" + ROOM_ID;
     static final MemoryLimits LIMITS =
             new MemoryLimits(4 << 20, 8 << 20, 16 << 20, 16 << 20, 8 << 20, 32 << 20, Long.MAX_VALUE);
 
     final KeyFile keys = KeyFile.generate();
-    final ClientSecurity security = ClientSecurity.fromKeys(keys);
+    final ClientSecurity security = createSecurity();
     final FakeCluster cluster = new FakeCluster(3);
     final BlockingQueue<HostRequest> shardRequests = new LinkedBlockingQueue<>();
     volatile Function<HostRequest, CompletableFuture<HostReply>> shard =
@@ -75,6 +75,10 @@ final class ApiServer implements ShardClient, AutoCloseable {
             .syncUninterruptibly()
             .channel()
             .localAddress();
+
+    ClientSecurity createSecurity() {
+        return ClientSecurity.fromKeys(keys);
+    }
 
     void setReply(HostReply reply) {
         shard = _ -> CompletableFuture.completedFuture(reply);

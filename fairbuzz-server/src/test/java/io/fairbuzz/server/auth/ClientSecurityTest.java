@@ -66,6 +66,9 @@ class ClientSecurityTest {
                 "{'sub':'ana','room_id':'r','exp':9999999999,'aud':'billing'}",
                 "{'sub':'ana','room_id':'r','exp':9999999999,'aud':['billing','chat']}",
                 "{'sub':'ana','room_id':'r','exp':9999999999,'aud':1}",
+                "{'sub':'ana','room_id':'r','exp':9999999999,'aud':[]}",
+                "{'sub':'ana','room_id':'r','exp':9999999999,'nbf':9223372036854775807}",
+                "{'sub':'ana','room_id':'r','exp':-9223372026854775808}",
                 "{'sub':'ana','room_id':'r','exp':9999999999,'role':'viewer'}",
                 "{'sub':'../ana','room_id':'r','exp':9999999999}",
                 "{'sub':'..','room_id':'r','exp':9999999999}",
@@ -203,6 +206,58 @@ class ClientSecurityTest {
     }
 
     @Test
+    void revokesADeletedApiKeyWhereverTheTypoIs() throws IOException {
+        String apiKey = keys.apiKeys().getFirst();
+        String validText = Files.readString(keysFile);
+        String rotatedText = validText.replace(apiKey, "n".repeat(32)).strip();
+        String readOnlyKey = keys.readOnlyApiKeys().getFirst();
+        for (String text : List.of(
+                rotatedText.substring(0, rotatedText.length() - 1),
+                rotatedText + ",",
+                validText.replace(apiKey, "n".repeat(32) + "\\x"),
+                validText.replace('"' + apiKey + '"', ""),
+                rotatedText.replace(keys.stampKey(), "short"),
+                rotatedText.replace(readOnlyKey, readOnlyKey + "\",\"" + apiKey) + ",")) {
+            reloadKeys(validText);
+            reloadKeys(text);
+            assertThat(security.getAccess(apiKey)).as(text).isEqualTo(Access.PUBLIC);
+            assertThat(security.getAccess(readOnlyKey)).isEqualTo(Access.READ);
+            assertThat(security.createReport().problems())
+                    .singleElement()
+                    .asString()
+                    .contains("api_keys[0]");
+        }
+    }
+
+    @Test
+    void keepsAnApiKeyThatAnInvalidFileRestoresEscapesOrLeavesBlank() throws IOException {
+        String apiKey = keys.apiKeys().getFirst();
+        String validText = Files.readString(keysFile);
+        reloadKeys(validText.replace(apiKey, "short"));
+        for (String text : List.of(
+                validText + ",",
+                validText.replace(apiKey, "\\u%04x".formatted((int) apiKey.charAt(0)) + apiKey.substring(1)) + ",",
+                validText.replace(apiKey, ""))) {
+            reloadKeys(text);
+            assertThat(security.getAccess(apiKey)).as(text).isEqualTo(Access.WRITE);
+            assertThat(security.hasReloadFailure()).isTrue();
+        }
+    }
+
+    @Test
+    void fingerprintsShowWhichKeySigns() throws IOException {
+        String validText = Files.readString(keysFile);
+        String newKey = "n".repeat(32);
+        for (String oldKey :
+                List.of(keys.tokenKeys().getFirst(), keys.signingKeys().getFirst())) {
+            reloadKeys(validText.replace(oldKey, oldKey + "\",\"" + newKey));
+            SecurityReport report = security.createReport();
+            reloadKeys(validText.replace(oldKey, newKey + "\",\"" + oldKey));
+            assertThat(security.createReport().keyFingerprints()).isNotEqualTo(report.keyFingerprints());
+        }
+    }
+
+    @Test
     void reportsARepeatedField() throws IOException {
         reloadKeys(Files.readString(keysFile).replace("{", "{\"api_keys\":[\"" + "n".repeat(32) + "\"],"));
         assertThat(security.createReport().problems())
@@ -240,6 +295,7 @@ class ClientSecurityTest {
 
     private void reloadKeys(String text) throws IOException {
         Files.writeString(keysFile, text);
+        security.reloadFiles();
         security.reloadFiles();
     }
 

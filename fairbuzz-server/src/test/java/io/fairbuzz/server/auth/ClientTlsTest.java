@@ -19,6 +19,7 @@ import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -123,6 +124,27 @@ class ClientTlsTest {
             assertThat(tls.createReport().problems()).isEmpty();
         } finally {
             System.setErr(standardError);
+        }
+    }
+
+    @Test
+    void keepsItsChainIfTheFileEndsInsideALaterCertificate() throws Exception {
+        KeyPair pair = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        Path file = writeCertificate(pair, "SHA256withECDSA");
+        String block = Files.readString(file);
+        try (ClientSecurity tls = ClientSecurity.start(
+                new ClientSecurityConfig(keysFile, file, writePrivateKey(pair), false),
+                InetAddress.getLoopbackAddress())) {
+            SslContext context = tls.getTlsContextSupplier().get();
+            for (int length : List.of(1, 8, 20, block.length() / 2)) {
+                Files.writeString(file, block + block.substring(0, length));
+                tls.reloadFiles();
+                assertThat(tls.hasReloadFailure()).as("length=%d", length).isTrue();
+                assertThat(tls.getTlsContextSupplier().get()).isSameAs(context);
+            }
+            Files.writeString(file, ("subject=leaf\n---\n" + block + "\n" + block + "---\n").replace("\n", "\r\n"));
+            tls.reloadFiles();
+            assertThat(tls.hasReloadFailure()).isFalse();
         }
     }
 

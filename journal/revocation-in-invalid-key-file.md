@@ -1,0 +1,12 @@
+# An invalid key file kept a revoked key, or revoked all
+
+- **Found by:** a model tester of keys
+- **Symptom:** A deleted API key kept working if the typo was at the end of the file or the file had a backslash. `"api_keys":
+  [""]` stopped every write while `status` said that the previous content was in use.
+- **Cause:** The check guessed from the last character whether the file was truncated, gave up on escapes, and did not report what
+  it refused.
+- **Fix:** Content that two reads in a row find is complete. Escapes are decoded, a key moved to the read-only list loses write
+  access, and a key that is put back works again. A list of only blank keys is an unset template variable, not a deletion.
+  `status` and the log name the refused keys by position.
+- **Test:** `ClientSecurityTest`, the two tests of invalid files.
+- **Cost:** The files are read every second instead of every 2 s.
