@@ -1,6 +1,6 @@
 // B1 and B2: a buzzer question collects a real runner-up, and its `cutoff` frames help no script.
 import { expectPlannedAnswers } from './fairness.js';
-import { getFirstPromptTime, getRoundFrames, getStampedAnswers, getVerdicts, MAX_COLLECTION_MS } from './model.js';
+import { getRoundFrames, getStampedAnswers, getVerdicts, MAX_COLLECTION_MS } from './model.js';
 
 /** @import {Check, Round} from './model.js' */
 
@@ -11,14 +11,11 @@ const PROMPT_TRANSIT_MS = 30;
 /** Returns a lower bound of the collection limit, from the clients' own times. @param {Round} round */
 function computeMinCollectionLimitUs(round) {
   const { body, ruling, participations } = round;
-  const firstPromptAt = getFirstPromptTime(round);
   const timesUs = [...participations.values()]
     .filter((participation) => getVerdicts(participation).every(({ frame }) => frame.type === 'receipt'))
     .flatMap((participation) => getStampedAnswers(participation).slice(0, 1))
     .filter(({ frame }) => body.correct_choices?.includes(frame.choice) ?? true)
-    .map(({ frame, at }) =>
-      Math.min(Math.floor(at - firstPromptAt) * 1000, frame.reaction_us + MAX_COLLECTION_MS * 1000),
-    )
+    .map(({ frame }) => frame.reaction_us + MAX_COLLECTION_MS * 1000)
     .sort((first, second) => first - second);
   const limitUs = Math.min(timesUs[body.close_after.answer_count - 1] ?? Infinity, body.answer_window_ms * 1000);
   return Math.max(limitUs, ruling.cutoff_us);

@@ -85,10 +85,16 @@ class RollingUpgradeIT {
                 var moderator = new BackgroundModerator(host)) {
             int previousVersion = admin.getStatus().protocolVersion();
             assertThat(previousVersion).isIn(NodeProtocol.VERSION_2, NodeProtocol.VERSION_3);
+            // A primary of release 0.2.0 verifies a winner against their own prompt. Every later release is held to the
+            // room's first.
+            long lastOldRuleAt = 0;
             for (NodeEntry node : manifest.nodes()) {
                 moderator.waitForFurtherRooms(8);
                 assertThat(admin.getStatus().protocolVersion()).isEqualTo(previousVersion);
                 upgradeNode(node);
+                if (previousVersion == NodeProtocol.VERSION_2) {
+                    lastOldRuleAt = System.currentTimeMillis() * 1000;
+                }
                 int nodeIndex = manifest.nodes().indexOf(node);
                 Polling.waitUntil(
                         () -> host.sendOnce(nodeIndex, "GET", "/readyz", null)
@@ -108,7 +114,6 @@ class RollingUpgradeIT {
             for (int nodeIndex = 0; nodeIndex < manifest.nodes().size(); nodeIndex++) {
                 waitUntilAllowlistIsAccepted(host, nodeIndex);
             }
-            long upgradedAt = System.currentTimeMillis() * 1000;
             // The checker expects a successor from past the cutoff, which only this version's rulings have. The
             // moderator judges the earlier buzzer questions.
             try (var judgedLoad = BackgroundLoad.startLoad(manifestFile, 8, formatBuzzerWorkload(1))) {
@@ -120,8 +125,8 @@ class RollingUpgradeIT {
             }
 
             moderator.assertWritesAreStored(manifest.nodes().size());
-            ordinaryLoad.assertPassedAcrossUpgrade(upgradedAt);
-            buzzerLoad.assertPassedAcrossUpgrade(upgradedAt);
+            ordinaryLoad.assertPassedAcrossUpgrade(lastOldRuleAt);
+            buzzerLoad.assertPassedAcrossUpgrade(lastOldRuleAt);
             assertThat(processes).allMatch(Process::isAlive);
             assertThat(Main.createCommandLine().execute("status", "--cluster=" + manifestFile))
                     .isZero();

@@ -144,7 +144,11 @@ public final class Judgements {
         if (rank <= header.summary().rankedCount() || judged.evidence().isErased()) {
             return judged;
         }
-        long marginMicros = Math.max(0, nextReactionMicros - judged.answer().reactionMicros());
+        // Negative past the collection limit, where a faster player may have been told to pass.
+        long marginMicros = nextReactionMicros - judged.answer().reactionMicros();
+        if (!judged.evidence().collectsSuccessors()) {
+            marginMicros = Math.max(0, marginMicros);
+        }
         return judged.withUnexplainedDelay(
                 DelayFlags.isFlagged(DelayFlags.computeUnexplainedMicros(judged), marginMicros));
     }

@@ -74,7 +74,7 @@ public sealed interface LogRecord extends Encodable {
     record BindAnswer(String roomId, int question, String playerId, JudgedAnswer judged) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return judged.evidence().hasPromptDelay() ? NodeProtocol.VERSION_3 : NodeProtocol.VERSION_2;
+            return judged.evidence().getProtocolVersion();
         }
 
         @Override

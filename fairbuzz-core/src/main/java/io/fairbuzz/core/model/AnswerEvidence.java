@@ -3,6 +3,7 @@ package io.fairbuzz.core.model;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.codec.NodeProtocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     rounded up; {@link Durations#UNKNOWN} before protocol version 3, which also lacks the following fields
  * @param promptStalled whether a fault kept the question from the player's gateway
  * @param disqualified whether the answer was bound after the player's disqualification
+ * @param collectsSuccessors whether the answer was bound under the buzzer rules of protocol version 4: its collection limit is
+ *     the maximum, and its margin as a successor can be negative
  */
 public record AnswerEvidence(
         long maxRoundTripMicros,
@@ -39,10 +42,53 @@ public record AnswerEvidence(
         @Nullable ProbeEvidence probes,
         long promptDelayMillis,
         boolean promptStalled,
-        boolean disqualified)
+        boolean disqualified,
+        boolean collectsSuccessors)
         implements Encodable {
     private static final String UNEXPLAINED_DELAY = "unexplained_delay";
     private static final String UNVERIFIED_ROUND_TRIP = "unverified_round_trip";
+
+    /** Creates evidence without the field of protocol version 4. */
+    public AnswerEvidence(
+            long maxRoundTripMicros,
+            long minRoundTripMicros,
+            long arrivalMicros,
+            long predictedDelayMillis,
+            long allowanceMillis,
+            long pauseMillis,
+            long unexplainedDelayMillis,
+            boolean reconnected,
+            boolean failover,
+            boolean unexplainedDelay,
+            @Nullable ProbeEvidence probes,
+            long promptDelayMillis,
+            boolean promptStalled,
+            boolean disqualified) {
+        this(
+                maxRoundTripMicros,
+                minRoundTripMicros,
+                arrivalMicros,
+                predictedDelayMillis,
+                allowanceMillis,
+                pauseMillis,
+                unexplainedDelayMillis,
+                reconnected,
+                failover,
+                unexplainedDelay,
+                probes,
+                promptDelayMillis,
+                promptStalled,
+                disqualified,
+                false);
+    }
+
+    /** Returns the protocol version that a reader of this evidence needs. */
+    public int getProtocolVersion() {
+        if (collectsSuccessors) {
+            return NodeProtocol.VERSION_4;
+        }
+        return hasPromptDelay() ? NodeProtocol.VERSION_3 : NodeProtocol.VERSION_2;
+    }
 
     public boolean hasPromptDelay() {
         return promptDelayMillis != Durations.UNKNOWN;
@@ -89,7 +135,8 @@ public record AnswerEvidence(
                 probes,
                 promptDelayMillis,
                 promptStalled,
-                disqualified);
+                disqualified,
+                collectsSuccessors);
     }
 
     /** Returns whether only the flags are observations. */
@@ -134,7 +181,8 @@ public record AnswerEvidence(
                 (bits & 8) != 0 ? ProbeEvidence.read(reader) : null,
                 (bits & 16) != 0 ? reader.readLong() : Durations.UNKNOWN,
                 (bits & 32) != 0,
-                (bits & 64) != 0);
+                (bits & 64) != 0,
+                (bits & 128) != 0);
     }
 
     @Override
@@ -145,7 +193,8 @@ public record AnswerEvidence(
                         | (probes != null ? 8 : 0)
                         | (hasPromptDelay() ? 16 : 0)
                         | (promptStalled ? 32 : 0)
-                        | (disqualified ? 64 : 0))
+                        | (disqualified ? 64 : 0)
+                        | (collectsSuccessors ? 128 : 0))
                 .writeNumber(maxRoundTripMicros)
                 .writeNumber(minRoundTripMicros)
                 .writeNumber(arrivalMicros)

@@ -59,6 +59,11 @@ final class AgeExchange {
         return urgentQueryCount > 0;
     }
 
+    /** Returns whether every other replica has replied since {@link #startQueries}, except one, as the failed primary. */
+    boolean hasReportsOfSurvivors() {
+        return silentReplicas.size() <= 1;
+    }
+
     /** Returns the microseconds until the next urgent query. Other queries cause no wake-up. */
     long sendDueQueries() {
         long now = environment.readClock();

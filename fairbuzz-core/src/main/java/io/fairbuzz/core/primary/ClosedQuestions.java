@@ -2,7 +2,6 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.RulingHeader;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LateWinners;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Ranking;
@@ -10,14 +9,15 @@ import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.AnswerEvidence;
-import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.PrimaryMessage;
+import io.fairbuzz.core.timing.AnswerContext;
 import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.RemoteReading;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +64,14 @@ final class ClosedQuestions {
                 .toEvidence(
                         message.answer().reactionMicros(),
                         QuestionAge.createUnknown(0),
-                        0,
+                        new AnswerContext(
+                                0,
+                                RemoteReading.NONE,
+                                header.evidence().failover(),
+                                0,
+                                Long.MAX_VALUE,
+                                environment.getProtocolVersion()),
                         false,
-                        header.evidence().failover(),
-                        environment.getProtocolVersion() >= NodeProtocol.VERSION_3 ? 0 : Durations.UNKNOWN,
                         false);
         JudgedAnswer judged = new JudgedAnswer(message.answer(), refusal, evidence);
         pipeline.proposeRecord(new LogRecord.BindAnswer(roomId, message.question(), playerId, judged), effective -> {

@@ -3,6 +3,7 @@ package io.fairbuzz.core.primary;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.timing.RemoteReading;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,6 +21,9 @@ final class FirstPrompts {
     private final Set<String> unpromptedPlayers = new HashSet<>();
     /** The first session of each player who has left {@link #unpromptedPlayers}. */
     private final Map<String, Long> sessionHashesByPlayer = new HashMap<>();
+
+    /** When each of those players was first sent the prompt, until a later session's timer starts at the opening. */
+    private final Map<String, Long> promptTimesByPlayer = new HashMap<>();
 
     FirstPrompts(String roomId, Question decided, CommitPipeline pipeline) {
         this.roomId = roomId;
@@ -47,11 +51,21 @@ final class FirstPrompts {
     }
 
     /** Records a prompt after the opening. Returns whether another session of the player may have been sent one. */
-    boolean recordPrompt(Player player, Participant participant) {
+    boolean recordPrompt(Player player, Participant participant, long now) {
         if (unpromptedPlayers.remove(player.id)) {
             sessionHashesByPlayer.put(player.id, player.sessionHash);
+            promptTimesByPlayer.put(player.id, now);
         }
-        return followsPromptedSession(player, participant);
+        boolean timedFromOpening = followsPromptedSession(player, participant);
+        if (timedFromOpening) {
+            promptTimesByPlayer.remove(player.id);
+        }
+        return timedFromOpening;
+    }
+
+    /** Returns a time after the opening that precedes every timer of {@code player}, or {@link RemoteReading#NONE}. */
+    long getFirstPromptTime(Player player) {
+        return promptTimesByPlayer.getOrDefault(player.id, RemoteReading.NONE);
     }
 
     boolean followsPromptedSession(Player player, Participant participant) {

@@ -156,6 +156,31 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** The connection's shortest recent round trip has become known or has changed. Needs protocol version 4. */
+    record ReportRoundTrip(int handle, long roundTripMicros) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(45).writeNumber(handle).writeNumber(roundTripMicros);
+        }
+    }
+
+    /**
+     * Follows a replayed {@link Join} whose gateway has had {@code question} for {@code minAgeMicros}. Needs protocol version 4.
+     *
+     * @param openedEarliest a lower bound on the primary's clock at the question's first prompt, or {@link RemoteReading#NONE}
+     */
+    record ReportQuestionAge(int handle, int question, long minAgeMicros, long openedEarliest)
+            implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(46)
+                    .writeNumber(handle)
+                    .writeNumber(question)
+                    .writeNumber(minAgeMicros)
+                    .writeNumber(openedEarliest);
+        }
+    }
+
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> Join.read(reader, Durations.UNKNOWN, RemoteReading.NONE);
@@ -170,6 +195,8 @@ public sealed interface GatewayMessage extends Encodable {
             case 21 -> new ReportPlannedClose(reader.readInt(), reader.readLong(), reader.readBoolean());
             case 25 -> Join.read(reader, reader.readLong(), reader.readLong());
             case 30 -> SubmitAnswer.read(reader, true);
+            case 45 -> new ReportRoundTrip(reader.readInt(), reader.readLong());
+            case 46 -> new ReportQuestionAge(reader.readInt(), reader.readInt(), reader.readLong(), reader.readLong());
             case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());
             default -> throw reader.createTagError(GatewayMessage.class);
         };

@@ -3,6 +3,7 @@ package io.fairbuzz.core.timing;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.ProbeEvidence;
@@ -39,33 +40,34 @@ public record AnswerTiming(
     /**
      * Adds the primary's observations. The question's age bounds a round trip whose first prompt no gateway can name.
      *
-     * @param arrivedLatest on the primary's clock
      * @param rejoined whether this primary has seen the player join during the question
-     * @param exclusiveMicros for how long from the start of the fan-out no other gateway had the question, or
-     *     {@link Durations#UNKNOWN} for evidence of protocol version 2
      */
     public AnswerEvidence toEvidence(
-            long reactionMicros,
-            QuestionAge age,
-            long arrivedLatest,
-            boolean rejoined,
-            boolean shardDisturbed,
-            long exclusiveMicros,
-            boolean disqualified) {
-        long minAgeMicros = age.getMinMicros(arrivedLatest);
+            long reactionMicros, QuestionAge age, AnswerContext context, boolean rejoined, boolean disqualified) {
+        long minAgeMicros = age.getMinMicros(context.arrivedLatest());
+        long maxAgeMicros = age.getMaxMicros(context.arrivedLatest());
         long wallMicros = maxRoundTripMicros;
         if (wallMicros == Durations.UNKNOWN || rejoined) {
-            wallMicros = age.getMaxMicros(arrivedLatest);
-
+            wallMicros = maxAgeMicros;
         } else if (age.inherited()) {
             // The earlier primary may have sent the prompt to a second connection first.
             wallMicros = Math.max(wallMicros, minAgeMicros);
         }
         long minMicros = resumed ? Math.max(minRoundTripMicros, minAgeMicros) : minRoundTripMicros;
-        boolean hasPromptDelay = exclusiveMicros != Durations.UNKNOWN;
+        boolean hasPromptDelay = context.protocolVersion() >= NodeProtocol.VERSION_3;
+        if (ReactionBounds.exceedsRoundTrip(reactionMicros, context.getPromptAgeMicros())) {
+            // A refusal states the bound that caused it. An accepted answer gets no credit for a late first prompt.
+            wallMicros = context.getPromptAgeMicros();
+            minMicros = Math.min(minRoundTripMicros, wallMicros);
+        } else if (!(hasPromptDelay && hasPromptDelays())
+                && !ReactionBounds.exceedsRoundTrip(reactionMicros, wallMicros)) {
+            // Protocol version 2 has no field for the prompt delay, so the round trip includes it.
+            wallMicros = Math.max(wallMicros, maxAgeMicros);
+        }
         long promptDelayMillis =
-                hasPromptDelay ? computePromptDelayMillis(wallMicros, exclusiveMicros) : Durations.UNKNOWN;
+                hasPromptDelay ? computePromptDelayMillis(wallMicros, context.exclusiveMicros()) : Durations.UNKNOWN;
         boolean stalled = hasPromptDelay && promptStalled;
+        ProbeEvidence credited = limitUsualRoundTrip(context.otherRoundTripMicros());
         return new AnswerEvidence(
                 wallMicros,
                 minMicros,
@@ -74,14 +76,22 @@ public record AnswerTiming(
                 Durations.toMillis(allowanceMicros),
                 Durations.toMillis(stoppedMicros),
                 Durations.toMillis(DelayFlags.computeUnexplainedMicros(
-                        reactionMicros, wallMicros, minMicros, stalled ? promptDelayMillis * 1000 : 0, probes)),
+                        reactionMicros, wallMicros, minMicros, stalled ? promptDelayMillis * 1000 : 0, credited)),
                 resumed || rejoined,
-                disturbed || shardDisturbed,
+                disturbed || context.shardDisturbed(),
                 false,
-                probes,
+                credited,
                 promptDelayMillis,
                 stalled,
-                hasPromptDelay && disqualified);
+                hasPromptDelay && disqualified,
+                context.protocolVersion() >= NodeProtocol.VERSION_4);
+    }
+
+    /** The prompt may have been read on a faster connection, so the answer's own does not explain its whole round trip. */
+    private ProbeEvidence limitUsualRoundTrip(long otherRoundTripMicros) {
+        return probes.usualRoundTripMicros() - DelayFlags.MAX_USUAL_JITTER_MICROS <= otherRoundTripMicros
+                ? probes
+                : new ProbeEvidence(otherRoundTripMicros + DelayFlags.MAX_USUAL_JITTER_MICROS, probes.holdMicros());
     }
 
     /** Omits the part of the delay that {@code wallMicros} contains, as it does when it counts from the opening. */

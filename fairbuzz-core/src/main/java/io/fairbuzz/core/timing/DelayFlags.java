@@ -25,6 +25,9 @@ public final class DelayFlags {
     /** A question that takes longer from the primary to a gateway has met a fault. A shorter time is ordinary load. */
     public static final long MAX_PROMPT_TRANSIT_MICROS = 200_000;
 
+    /** The most by which a usual round trip exceeds the link's shortest one. */
+    public static final long MAX_USUAL_JITTER_MICROS = 25_000;
+
     private DelayFlags() {}
 
     /** Returns what a slow link adds to {@link #CUTOFF_HOLD_MICROS}: one round trip can be an eighth shorter than the usual one. */
@@ -32,7 +35,7 @@ public final class DelayFlags {
         return Math.max(0, Math.min(usualRoundTripMicros, MAX_DELAY_MICROS) / 8 - TOLERANCE_MICROS);
     }
 
-    /** Returns up to which reaction time the other players' answers decide whether {@code judged} is flagged or verified. */
+    /** Returns up to which reaction time the other players' answers decide the flag of {@code judged}, or can succeed it. */
     public static long computeCollectionLimitMicros(JudgedAnswer judged) {
         long reactionMicros = judged.answer().reactionMicros();
         if (!judged.evidence().hasPromptDelay()) {
@@ -41,7 +44,9 @@ public final class DelayFlags {
         }
         long roundTripMicros = judged.evidence().getRoomRoundTripMicros();
         long maxMicros = reactionMicros + MAX_DELAY_MICROS;
-        return roundTripMicros == Durations.UNKNOWN ? maxMicros : Math.min(roundTripMicros, maxMicros);
+        return judged.evidence().collectsSuccessors() || roundTripMicros == Durations.UNKNOWN
+                ? maxMicros
+                : Math.min(roundTripMicros, maxMicros);
     }
 
     public static long computeUnexplainedMicros(JudgedAnswer judged) {

@@ -8,12 +8,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param openedEarliest precedes every prompt; null if unknown, as after a restart
  * @param openedLatest follows the commit of the question
- * @param measured whether {@code openedLatest} is close to that commit; false after a restart
+ * @param measured whether {@code openedLatest} is from the arrival of that commit, which can be late; false after a restart
  * @param inherited whether an earlier primary opened the question
  * @param servedMicros for how long earlier primaries have run with the question open
  */
 public record QuestionAge(
         @Nullable Long openedEarliest, long openedLatest, boolean measured, boolean inherited, long servedMicros) {
+    /** Bounds that are further apart can change a flag. */
+    private static final long MAX_PRECISE_INTERVAL_MICROS = 50_000;
+
     public static QuestionAge createProposed(long proposedAt, long appliedAt) {
         return new QuestionAge(proposedAt, appliedAt, true, false, 0);
     }
@@ -43,6 +46,11 @@ public record QuestionAge(
 
     public boolean hasBothBounds() {
         return openedEarliest != null && measured;
+    }
+
+    /** Returns whether both bounds are known and close. A replica that lagged at the opening has distant ones. */
+    public boolean isPrecise() {
+        return openedEarliest != null && measured && openedLatest - openedEarliest <= MAX_PRECISE_INTERVAL_MICROS;
     }
 
     /** Returns an overestimate of the age at {@code time}, or {@link Durations#UNKNOWN}. */

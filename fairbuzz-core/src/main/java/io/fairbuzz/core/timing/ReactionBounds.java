@@ -17,9 +17,7 @@ public final class ReactionBounds {
     public static @Nullable RefusalReason findViolation(
             long reactionMicros, AnswerEvidence evidence, QuestionSettings question, long maxLinkDelayMicros) {
 
-        long maxRoundTripMicros = evidence.maxRoundTripMicros();
-        if (maxRoundTripMicros != Durations.UNKNOWN
-                && reactionMicros > maxRoundTripMicros + Timeouts.getTimerToleranceMicros(maxRoundTripMicros)) {
+        if (exceedsRoundTrip(reactionMicros, evidence.maxRoundTripMicros())) {
             return RefusalReason.EXCEEDS_ROUND_TRIP;
         }
         if (reactionMicros > question.answerWindowMicros()) {
@@ -38,5 +36,11 @@ public final class ReactionBounds {
         boolean disproved =
                 evidence.probes() != null && evidence.probes().holdMicros() - reactionMicros > MAX_HOLD_EXCESS_MICROS;
         return delayedWithoutDoubt || disproved ? RefusalReason.EXCESSIVE_DELAY : null;
+    }
+
+    /** Returns false if {@code maxRoundTripMicros} is {@link Durations#UNKNOWN}. */
+    static boolean exceedsRoundTrip(long reactionMicros, long maxRoundTripMicros) {
+        return maxRoundTripMicros != Durations.UNKNOWN
+                && reactionMicros > maxRoundTripMicros + Timeouts.getTimerToleranceMicros(maxRoundTripMicros);
     }
 }

@@ -3,6 +3,7 @@ package io.fairbuzz.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.archive.QuestionOutcome;
+import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.QuestionSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,9 +20,9 @@ class BuzzerModeTest {
         var idle = shard.joinPlayer(shard.gatewayA, "idle");
         openBuzzerQuestion(0);
         shard.runAfter(420, () -> winner.sendAnswer(300));
-        shard.advanceMillis(2000);
+        shard.advanceMillis(2900);
 
-        assertThat(idle.frames).contains("cutoff 420");
+        assertThat(idle.frames).contains("cutoff 1300");
         assertThat(idle.ruling.summary().cutoffMicros()).isEqualTo(300_000);
         assertOutcome("winner", false, true);
     }
@@ -59,7 +60,8 @@ class BuzzerModeTest {
 
     @ParameterizedTest
     @CsvSource({"0, false", "200, true"})
-    void successorPastTheCollectionLimitIsNotVerified(int delayMillis, boolean expectedFlagged) {
+    void successorPastTheCollectionLimitOfProtocolVersion3IsNotVerified(int delayMillis, boolean expectedFlagged) {
+        shard.protocolVersion = 3;
         var script = shard.joinPlayer(shard.gatewayA, "script");
         var successor = shard.joinPlayer(shard.gatewayA, "successor");
         openBuzzerQuestion(0);
@@ -69,6 +71,47 @@ class BuzzerModeTest {
         shard.judgeQuestion("script");
 
         assertOutcome("successor", expectedFlagged, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1110, false, false", "1200, false, true", "1900, false, true", "1900, true, true"})
+    void successorPastTheCollectionLimitIsFlagged(int reactionMillis, boolean erased, boolean expectedFlagged) {
+        var script = shard.joinPlayer(shard.gatewayA, "script");
+        var successor = shard.joinPlayer(shard.gatewayA, "successor");
+        openBuzzerQuestion(0);
+        shard.runAfter(110, () -> script.sendAnswer(110));
+        shard.runAfter(reactionMillis, () -> successor.sendAnswer(reactionMillis));
+        shard.advanceMillis(2000);
+        if (erased) {
+            shard.submitRequest(new HostRequest.ErasePlayer(ShardFixture.ROOM, "successor"));
+            shard.advanceMillis(100);
+        }
+        shard.judgeQuestion("script");
+
+        assertOutcome("successor", expectedFlagged, !expectedFlagged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void playerWithinOneSecondSucceedsDisqualifiedBots(boolean restarts) {
+        var firstBot = shard.joinPlayer(shard.gatewayA, "firstBot");
+        var secondBot = shard.joinPlayer(shard.gatewayA, "secondBot");
+        var honest = shard.joinPlayer(shard.gatewayB, "honest");
+        openBuzzerQuestion(0);
+        shard.runAfter(110, () -> firstBot.sendAnswer(110));
+        shard.runAfter(120, () -> secondBot.sendAnswer(120));
+        shard.advanceMillis(150);
+        if (restarts) {
+            shard.restartFromSnapshot();
+        }
+        shard.advanceMillis(850);
+        assertThat(honest.frames).endsWith("prompt 1", "cutoff 1110");
+
+        honest.sendAnswer(1000);
+        shard.advanceMillis(100);
+        shard.judgeQuestion("firstBot");
+        shard.judgeQuestion("secondBot");
+        assertOutcome("honest", false, true);
     }
 
     @ParameterizedTest

@@ -2,6 +2,7 @@ package io.fairbuzz.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,6 +61,42 @@ class PromptDelayTest {
 
         assertThat(shard.getAnswer(1, "winner").judged().evidence().getRoomRoundTripMicros() / 1000 - 200)
                 .isBetween(expectedDelayMillis, expectedDelayMillis + 2);
+    }
+
+    @Test
+    void roundTripOfProtocolVersion2IncludesThePromptDelay() {
+        shard.protocolVersion = 2;
+        var winner = shard.joinPlayer(shard.gatewayA, "winner");
+        var overstating = shard.joinPlayer(shard.gatewayA, "overstating");
+        var rival = shard.joinPlayer(shard.gatewayB, "rival");
+        shard.gatewayA.paused = true;
+        shard.openQuestion(1, 1000);
+        shard.runAfter(400, this::resumeGateway);
+        shard.runAfter(400, () -> rival.sendAnswer(400));
+        shard.runAfter(600, () -> winner.sendAnswer(200));
+        shard.runAfter(600, () -> overstating.sendAnswer(500));
+        shard.advanceMillis(1000);
+
+        assertThat(rival.ruling.winner().flags()).containsExactly("unexplained_delay");
+        assertThat(rival.ruling.summary().winnerVerified()).isFalse();
+        assertThat(overstating.frames).contains("refusal EXCEEDS_ROUND_TRIP");
+    }
+
+    @Test
+    void slowCommitOfTheOpeningIsNoDelayOfAPlayerWithTwoConnections() {
+        var winner = shard.joinPlayer(shard.gatewayA, "winner");
+        shard.joinPlayer(shard.gatewayB, "winner");
+        var rival = shard.joinPlayer(shard.gatewayB, "rival");
+        shard.commitsHeld = true;
+        shard.openQuestion(1, 1000);
+        shard.advanceMillis(200);
+        shard.commitsHeld = false;
+        shard.runAfter(250, () -> winner.sendAnswer(250));
+        shard.runAfter(300, () -> rival.sendAnswer(300));
+        shard.advanceMillis(400);
+
+        assertThat(rival.ruling.winner().flags()).isEmpty();
+        assertThat(rival.ruling.summary().winnerVerified()).isTrue();
     }
 
     private void resumeGateway() {

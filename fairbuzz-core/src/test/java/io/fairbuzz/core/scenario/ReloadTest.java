@@ -50,7 +50,7 @@ class ReloadTest {
         shard.openQuestion(1, new QuestionSettings("1", 60_000_000, 0, null, closeAfter, List.of(), "00"));
         shard.advanceMillis(300);
         other.sendAnswer(300);
-        shard.advanceMillis(1130);
+        shard.advanceMillis(2030);
         assertThat(other.ruling).isNotNull();
     }
 

@@ -38,6 +38,9 @@ final class ShardFixture implements ReplicaEnvironment {
 
     long now = 1_000_000_000;
     boolean commitsHeld;
+    /** How late the replica that {@link #failOver} elects hears of each commit. */
+    long followerLagMillis;
+
     boolean quorumResponsive = true;
     List<String> silentReplicas = List.of();
     int maxSeatCount = Integer.MAX_VALUE;
@@ -245,7 +248,7 @@ final class ShardFixture implements ReplicaEnvironment {
                 packets.remove().run();
             }
             while (!commitsHeld && !uncommitted.isEmpty()) {
-                replica.applyEntry(term, uncommitted.remove(), false);
+                replica.applyEntry(term, uncommitted.remove(), false, now + followerLagMillis * 1000);
             }
             if (deposed != null) {
                 selectSender("n1").flush();

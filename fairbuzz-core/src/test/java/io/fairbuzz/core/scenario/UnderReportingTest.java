@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A page script reports 150 ms against an honest 400 ms. Its true reaction is more than 100 ms slower than that. */
 class UnderReportingTest {
@@ -48,6 +49,80 @@ class UnderReportingTest {
         shard.advanceMillis(700);
 
         assertThat(!honest.ruling.winner().flags().isEmpty()).isEqualTo(expectedFlagged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 3000, 6000})
+    void spikeThatHasEndedExplainsNothingAfterADelayedJoin(int waitMillis) {
+        TestConnection script = joinSlowScript(900);
+        shard.advanceMillis(1900);
+        script.pongDelayMillis = 80;
+        shard.advanceMillis(waitMillis);
+        shard.openQuestion(1, 5000);
+        shard.runAfter(400, () -> honest.sendAnswer(400));
+        shard.runAfter(800 + 80, () -> script.sendAnswer(200));
+        shard.advanceMillis(1000);
+
+        assertThat(honest.ruling.winner().flags()).containsExactly("unexplained_delay");
+    }
+
+    /** The schedule of simulation seed 28042132: every sample before the prompt is from the slow end of a link's jitter. */
+    @Test
+    void highFirstSamplesOfASlowLinkHideNoUnderstatement() {
+        TestConnection script = joinSlowScript(875);
+        shard.advanceMillis(7000);
+        script.pongDelayMillis = 815;
+        shard.openQuestion(1, 700);
+        shard.runAfter(300, () -> honest.sendAnswer(300));
+        shard.runAfter(405 + 815, () -> script.sendAnswer(200));
+        shard.advanceMillis(1500);
+
+        assertThat(honest.ruling.winner().flags()).containsExactly("unexplained_delay");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "10, stays, true",
+        "10, closes, true",
+        "10, failsOver, true",
+        "10, joinsLater, true",
+        "290, stays, false"
+    })
+    void fastestPromptedConnectionLimitsTheUsualRoundTrip(int nearMillis, String variant, boolean expectedFlagged) {
+        TestConnection distant = joinSlowScript(300);
+        shard.advanceMillis(8000);
+        var near = new TestConnection(shard);
+        near.pongDelayMillis = nearMillis;
+        Runnable joinNear =
+                () -> near.session = shard.gatewayB.core.joinPlayer(near, ShardFixture.ROOM, "script", "session-1");
+        if (variant.equals("joinsLater")) {
+            shard.runAfter(505, joinNear);
+        } else {
+            joinNear.run();
+        }
+        shard.advanceMillis(500);
+        shard.openQuestion(1, 1000);
+        if (variant.equals("closes")) {
+            shard.runAfter(20, () -> near.session.onClosed(false));
+        } else if (variant.equals("failsOver")) {
+            shard.runAfter(20, shard::failOver);
+        }
+        shard.runAfter(400, () -> honest.sendAnswer(400));
+        shard.runAfter(390 + 310, () -> distant.sendAnswer(390));
+        shard.advanceMillis(1000);
+
+        assertThat(honest.ruling.summary().winner()).isEqualTo("script");
+        assertThat(!honest.ruling.winner().flags().isEmpty()).isEqualTo(expectedFlagged);
+    }
+
+    /** Delays the join by one round trip, and the text pongs and {@code displayed} frames so that they limit nothing. */
+    private TestConnection joinSlowScript(int roundTripMillis) {
+        var script = new TestConnection(shard);
+        script.pongDelayMillis = roundTripMillis;
+        script.scriptDelayMillis = 900;
+        shard.advanceMillis(roundTripMillis);
+        script.session = shard.gatewayA.core.joinPlayer(script, ShardFixture.ROOM, "script", "session-1");
+        return script;
     }
 
     static Stream<Arguments> listCases() {

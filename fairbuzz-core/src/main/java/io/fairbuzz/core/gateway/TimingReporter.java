@@ -1,0 +1,55 @@
+package io.fairbuzz.core.gateway;
+
+import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.timing.RemoteReading;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the measurements of one connection that the primary needs to judge an answer on another. */
+final class TimingReporter {
+    private static final long MIN_REPORTED_CHANGE_MICROS = 10_000;
+
+    private final int handle;
+    private final ControlPings controlPings;
+    private final StreamSender stream;
+
+    /** 0 until the current stream has had a report. */
+    private long reportedRoundTripMicros;
+
+    TimingReporter(int handle, ControlPings controlPings, StreamSender stream) {
+        this.handle = handle;
+        this.controlPings = controlPings;
+        this.stream = stream;
+    }
+
+    /** Call after a join. {@code delivery} is the connection's last prompt. */
+    void replayReports(@Nullable PromptDelivery delivery, long now) {
+        reportedRoundTripMicros = 0;
+        reportRoundTrip();
+        if (delivery != null && !delivery.question.closed && canReport()) {
+            long fanOutStartedAt = delivery.getFanOutStartTime();
+            stream.sendMessage(new GatewayMessage.ReportQuestionAge(
+                    handle,
+                    delivery.question.getNumber(),
+                    now - delivery.question.receivedAt,
+                    fanOutStartedAt == RemoteReading.NONE
+                            ? RemoteReading.NONE
+                            : stream.getMinPrimaryReading(fanOutStartedAt)));
+        }
+    }
+
+    /** Call after a control pong. */
+    void reportRoundTrip() {
+        long micros = Math.max(1, controlPings.getMinSampleMicros());
+        boolean changed = reportedRoundTripMicros == 0
+                || Math.abs(micros - reportedRoundTripMicros) >= MIN_REPORTED_CHANGE_MICROS;
+        if (changed && controlPings.hasSample() && canReport()) {
+            reportedRoundTripMicros = micros;
+            stream.sendMessage(new GatewayMessage.ReportRoundTrip(handle, micros));
+        }
+    }
+
+    private boolean canReport() {
+        return stream.getProtocolVersion() >= NodeProtocol.VERSION_4;
+    }
+}

@@ -1,0 +1,24 @@
+package io.fairbuzz.core.timing;
+
+import io.fairbuzz.core.model.Durations;
+
+/**
+ * The primary's observations of one answer. Times are on its clock.
+ *
+ * @param firstPromptedAt precedes the start of every timer of the player; {@link RemoteReading#NONE} if only the opening does
+ * @param exclusiveMicros for how long from the start of the fan-out no other gateway had the question
+ * @param otherRoundTripMicros the shortest round trip of the player's other prompted connections, or {@link Long#MAX_VALUE}
+ * @param protocolVersion the version in which the answer is logged
+ */
+public record AnswerContext(
+        long arrivedLatest,
+        long firstPromptedAt,
+        boolean shardDisturbed,
+        long exclusiveMicros,
+        long otherRoundTripMicros,
+        int protocolVersion) {
+    /** Returns the longest possible time from {@link #firstPromptedAt} to the arrival, or {@link Durations#UNKNOWN}. */
+    long getPromptAgeMicros() {
+        return firstPromptedAt == RemoteReading.NONE ? Durations.UNKNOWN : Math.max(0, arrivedLatest - firstPromptedAt);
+    }
+}

@@ -1,0 +1,13 @@
+# A new primary's age of a question
+
+- **Found by:** A model tester of timing; the missing bound, the simulation.
+- **Symptom:** A follower that was paused for 3 s at the opening, and then elected, started a new session's timer 3 s short. The
+  slower player won.
+- **Cause:** It took its late receipt of the commit for the opening, and ignored tighter reports once it had two bounds.
+- **Fix:** A new primary adopts every tighter bound. If its own are over 50 ms apart, inputs that need the age wait until all
+  other replicas but one have reported. From protocol version 4, gateways also report how long they have had the question. Their
+  bound on the first prompt is used only if no replica has one: it can follow the commit, from which a timer may already count.
+  It removes `unverified_round_trip` wherever a prompted connection survives.
+- **Test:** `InheritedAgeTest`.
+- **Cost:** One message for each replayed connection with an open question. Such inputs wait for one exchange between replicas,
+  or 3 s if two are silent.
