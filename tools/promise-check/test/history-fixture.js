@@ -172,7 +172,7 @@ function createModeratedRoom() {
 function createBuzzerRoom() {
   const request = {
     prompt: 'text',
-    answer_window_ms: 1000,
+    answer_window_ms: 2000,
     min_reaction_ms: 0,
     close_after: { answer_count: 1, trailing_ms: 0 },
   };
@@ -204,8 +204,8 @@ function createBuzzerRoom() {
       { kind: 'connect', at: 40, connectionId, roomId: 'b', playerId: plan.playerId, sessionId: 's', nodeId: 'n3' },
       { kind: 'received', at: 50, connectionId, frame: { type: 'welcome' } },
       { kind: 'plan', at: 5990, roomId: 'b', question: 1, profile: 'scripted', downlinkMs: 0, uplinkMs: 0, ...plan },
-      createFrame(6000, { type: 'prompt', stamp: 'stamp', prompt: 'text', answer_window_ms: 1000 }),
-      createFrame(6605, { type: 'cutoff', cutoff_us: 600_000 }),
+      createFrame(6000, { type: 'prompt', stamp: 'stamp', prompt: 'text', answer_window_ms: 2000 }),
+      createFrame(6605, { type: 'cutoff', cutoff_us: 1_200_000 }),
       createFrame(answerAt, { type: 'answer', stamp: 'stamp', reaction_us, choice: 'a' }, 'sent'),
       createFrame(
         answerAt + 5,
