@@ -1,6 +1,7 @@
 package io.fairbuzz.cli.cluster;
 
 import io.fairbuzz.server.FatalError;
+import io.fairbuzz.server.LogOutput;
 import io.fairbuzz.server.Node;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Settings;
@@ -60,6 +61,7 @@ public final class NodeCommand implements Callable<Integer> {
         Map<String, HostPort> routes = new HashMap<>();
         peerRoutes.forEach((peerId, address) -> routes.put(peerId, HostPort.parse(address)));
 
+        LogOutput.installOutput();
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> FatalError.halt("uncaught exception in thread " + thread.getName(), failure));
         Node node = Node.start(Settings.loadFile(configFile, overrides), routes);

@@ -1,9 +1,11 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.FatalError;
+import io.fairbuzz.server.auth.SecurityReport;
 import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.NodeConfig;
+import io.fairbuzz.server.config.Seed;
 import io.fairbuzz.server.replication.ReplicaStatus;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
@@ -21,6 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,24 +141,41 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     private CompletableFuture<Void> checkSeeds() {
-        return SeedCheck.findMajorityRefusals(
-                        cluster.seeds().stream()
-                                .map(seed -> client.probeNode(seed.nodeId()))
-                                .toList(),
-                        node.dataDirectory(),
-                        services.createSecurityReport())
-                .thenAccept(refusals -> refusals.forEach(refusal -> FatalError.halt(refusal, null)));
+        List<String> seedIds = cluster.seeds().stream().map(Seed::nodeId).toList();
+        List<CompletableFuture<Heartbeat>> peerProbes = Stream.concat(
+                        seedIds.stream(), cache.getMap().getHosts(Assignment.CONTROL_GROUP).stream())
+                .distinct()
+                .filter(nodeId -> !nodeId.equals(node.nodeId()))
+                .map(client::probeNode)
+                .toList();
+        SecurityReport security = services.createSecurityReport();
+        Consumer<List<String>> haltIfRefused = refusals -> refusals.forEach(refusal -> FatalError.halt(refusal, null));
+        return CompletableFuture.allOf(
+                SeedCheck.findMajorityRefusals(
+                                seedIds.stream().map(client::probeNode).toList(), node.dataDirectory(), security)
+                        .thenAccept(haltIfRefused),
+                SeedCheck.findStampKeyRefusals(peerProbes, security).thenAccept(haltIfRefused));
+    }
+
+    /** The reconciler of a founder without a map starts the first control group, so it must not run while a cluster may exist. */
+    private void startReconcilerIfAllowed() {
+        if (reconcileThread.getState() == Thread.State.NEW
+                && (cache.getMap().version > 0
+                        || !cluster.founders().contains(node.nodeId())
+                        || SeedCheck.canFoundCluster(cluster, client::probeNode))) {
+            reconcileThread.start();
+        }
     }
 
     private void runHeartbeats() {
         CompletableFuture<Void> seedCheck = checkSeeds();
         if (cache.getMap().version == 0) {
-            // A founder without a map starts the first control group, so it asks for an existing map before that.
+            // Asks for an existing map before any founding.
             client.sendHeartbeat(createHeartbeat(List.of()));
         }
-        reconcileThread.start();
         long nextLogNanos = System.nanoTime() + WAIT_LOG_INTERVAL.toNanos();
         while (!closed) {
+            startReconcilerIfAllowed();
             currentMapVersion =
                     client.sendHeartbeat(createHeartbeat(client.takeRoomUpdates())) ? cache.getMap().version : -1;
             LockSupport.unpark(reconcileThread);
@@ -234,7 +254,8 @@ public final class ClusterAgent implements AutoCloseable {
                     status.appliedIndex(),
                     shard == Assignment.CONTROL_GROUP ? 0 : services.getSeatCount(shard),
                     groups.getCompletedMoveVersion(shard),
-                    status.disagreeingNodes()));
+                    status.disagreeingNodes(),
+                    status.leader() == null));
         });
         ClusterMap map = cache.getMap();
         Member member = new Member(
@@ -243,6 +264,7 @@ public final class ClusterAgent implements AutoCloseable {
                 member,
                 ProtocolVersions.SUPPORTED.max(),
                 map.version,
+                cache.getFirstVersion(),
                 recovery.isDone() && !stopping,
                 services.getPlayerCount(),
                 DiskSpace.measureSpace(node.dataDirectory()),

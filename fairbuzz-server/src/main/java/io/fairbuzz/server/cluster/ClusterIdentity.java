@@ -91,7 +91,7 @@ public final class ClusterIdentity {
         return directory.path();
     }
 
-    private ReplicaDirectory getDirectory(String groupId) {
+    ReplicaDirectory getDirectory(String groupId) {
         return new ReplicaDirectory(
                 groupId.equals(ControlReplica.GROUP_ID)
                         ? dataDirectory.resolve(groupId)

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the control group's state: the members and the assignment of every Raft group. */
 final class ClusterMap {
-    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0, 0);
+    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0, 0, Map.of());
 
     /** Random, and chosen by the first control leader, so that two clusters with equal keys never mix their maps. */
     final String clusterId;
@@ -22,6 +22,10 @@ final class ClusterMap {
     final int nextShardId;
 
     final int protocolVersion;
+
+    /** For each node that was removed while drained, the map version of its removal. */
+    final Map<String, Long> drainTombstones;
+
     final List<Member> members;
     final List<Member> availableMembers;
     final List<Integer> shardIds;
@@ -38,11 +42,13 @@ final class ClusterMap {
             Map<String, Member> membersById,
             Map<Integer, Assignment> assignmentsByShard,
             int nextShardId,
-            int protocolVersion) {
+            int protocolVersion,
+            Map<String, Long> drainTombstones) {
         this.clusterId = clusterId;
         this.version = version;
         this.nextShardId = nextShardId;
         this.protocolVersion = protocolVersion;
+        this.drainTombstones = drainTombstones;
         this.membersById = membersById;
         this.assignmentsByShard = assignmentsByShard;
         this.members = List.copyOf(membersById.values());
@@ -64,11 +70,14 @@ final class ClusterMap {
         Map<Integer, Assignment> newAssignments = new TreeMap<>();
         newMembers.putAll(membersById);
         newAssignments.putAll(assignmentsByShard);
+        Map<String, Long> newTombstones = drainTombstones;
         for (MapChange change : changes) {
             if (change.baseVersion() == 0) {
                 newMembers.clear();
                 newAssignments.clear();
+                newTombstones = Map.of();
             }
+            newTombstones = Objects.requireNonNullElse(change.drainTombstones(), newTombstones);
             change.members().forEach(member -> newMembers.put(member.nodeId(), member));
             change.removedNodeIds().forEach(newMembers::remove);
             change.assignments().forEach(assignment -> newAssignments.put(assignment.shard(), assignment));
@@ -81,7 +90,8 @@ final class ClusterMap {
                 newMembers,
                 newAssignments,
                 last.nextShardId(),
-                last.protocolVersion());
+                last.protocolVersion(),
+                newTombstones);
     }
 
     MapChange toSnapshot() {
@@ -95,7 +105,8 @@ final class ClusterMap {
                 List.copyOf(getAssignments()),
                 List.of(),
                 nextShardId,
-                protocolVersion);
+                protocolVersion,
+                drainTombstones);
     }
 
     /** Returns the assignments in shard order, the control group's first. */

@@ -1,6 +1,5 @@
 package io.fairbuzz.server.cluster;
 
-import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,7 +26,7 @@ final class GroupReconciler {
 
     private final String localNodeId;
     private final NodeServices services;
-    private final ControlClient client;
+    private final SuccessorSelector selector;
     private final Map<Integer, CompletableFuture<Void>> operations = new HashMap<>();
     private final Map<Integer, Long> handoverDeadlinesNanos = new HashMap<>();
     private final Map<Integer, Long> completedMoveVersions = new ConcurrentHashMap<>();
@@ -35,7 +34,7 @@ final class GroupReconciler {
     GroupReconciler(String localNodeId, NodeServices services, ControlClient client) {
         this.localNodeId = localNodeId;
         this.services = services;
-        this.client = client;
+        this.selector = new SuccessorSelector(client::probeNode);
     }
 
     /** Thread-safe. */
@@ -54,6 +53,7 @@ final class GroupReconciler {
         operations.values().removeIf(CompletableFuture::isDone);
         handoverDeadlinesNanos.keySet().retainAll(logs.keySet());
         completedMoveVersions.keySet().retainAll(logs.keySet());
+        selector.retainShards(logs.keySet());
         logs.forEach((shard, log) -> {
             Assignment assignment = map.findAssignment(shard);
             if (assignment == null || !localNodeId.equals(log.getLeader())) {
@@ -98,7 +98,7 @@ final class GroupReconciler {
         }
         long deadlineNanos = handoverDeadlinesNanos.computeIfAbsent(
                 assignment.shard(), shard -> System.nanoTime() + MAX_HANDOVER_DELAY.toNanos());
-        return transferLeadership(assignment.shard(), log, successors, deadlineNanos);
+        return transferLeadership(assignment.shard(), log, successors, leaving || removed, deadlineNanos);
     }
 
     private CompletableFuture<Void> changeMembers(Assignment assignment, ReplicatedLog log) {
@@ -110,24 +110,20 @@ final class GroupReconciler {
         });
     }
 
-    /** Hands over to the first of {@code successors} that is ready. A transfer to any other would stall the group. */
     private CompletableFuture<Void> transferLeadership(
-            int shard, ReplicatedLog log, List<String> successors, long deadlineNanos) {
-        if (successors.isEmpty() || !isHandoverAllowed(shard, deadlineNanos)) {
+            int shard, ReplicatedLog log, List<String> successors, boolean required, long deadlineNanos) {
+        if (!isHandoverAllowed(shard, deadlineNanos)) {
             return DONE;
         }
-        String successor = successors.getFirst();
-        return client.probeNode(successor)
-                .handle((heartbeat, failure) -> {
-                    ReplicaReport report = failure == null && heartbeat.ready() ? heartbeat.findReplica(shard) : null;
-                    return report != null && !report.recovering();
-                })
-                .thenCompose(ready -> {
-                    if (!ready || !isHandoverAllowed(shard, deadlineNanos)) {
-                        return transferLeadership(shard, log, successors.subList(1, successors.size()), deadlineNanos);
+        return selector.selectSuccessor(shard, successors, required, System.nanoTime())
+                .thenCompose(successor -> {
+                    if (successor.isEmpty() || !isHandoverAllowed(shard, deadlineNanos)) {
+                        return DONE;
                     }
-                    LOGGER.info("Handing the leadership of {} to {}", Assignment.describeGroup(shard), successor);
-                    return log.transferLeadership(successor);
+                    LOGGER.info("Handing the leadership of {} to {}", Assignment.describeGroup(shard), successor.get());
+                    return log.transferLeadership(successor.get())
+                            .whenComplete(
+                                    (_, failure) -> selector.recordHandover(shard, failure == null, System.nanoTime()));
                 });
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param member the sender's addresses and labels; {@code live} is false while it shuts down
  * @param protocolVersion the highest that the sender supports
+ * @param firstMapVersion that of the first map that the sender's process loaded or received; 0 before release 0.4.0
  * @param roomUpdates those since the sender's last report
  * @param security null from release 0.2.0
  */
@@ -20,6 +21,7 @@ record Heartbeat(
         Member member,
         int protocolVersion,
         long mapVersion,
+        long firstMapVersion,
         boolean ready,
         int playerCount,
         DiskSpace disk,
@@ -38,6 +40,7 @@ record Heartbeat(
      *
      * @param completedMoveVersion the version of the last {@link Assignment.Move} that it committed as leader, or 0
      * @param disagreeingNodes members whose digest of the applied entries differs
+     * @param leaderless whether the replica has no contact with a leader; false before release 0.4.0
      */
     record ReplicaReport(
             int shard,
@@ -47,7 +50,12 @@ record Heartbeat(
             long appliedIndex,
             int seatCount,
             long completedMoveVersion,
-            List<String> disagreeingNodes) {}
+            List<String> disagreeingNodes,
+            boolean leaderless) {
+        boolean isReplicating() {
+            return !recovering && !leaderless;
+        }
+    }
 
     /**
      * The answer to a heartbeat.

@@ -55,6 +55,11 @@ final class HeartbeatTable {
         entries.put(heartbeat.member().nodeId(), new Entry(heartbeat, nowMillis));
     }
 
+    /** Returns whether a node has reported a higher protocol version than {@code clusterVersion}. */
+    boolean isUpgrading(int clusterVersion) {
+        return entries.values().stream().anyMatch(entry -> entry.heartbeat.protocolVersion() > clusterVersion);
+    }
+
     void removeNode(String nodeId) {
         entries.remove(nodeId);
     }

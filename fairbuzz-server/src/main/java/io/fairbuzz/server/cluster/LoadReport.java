@@ -20,4 +20,11 @@ public record LoadReport(
         LagMeter.@Nullable Sample lag,
         int logSyncMillis) {
     static final LoadReport EMPTY = new LoadReport(false, Map.of(), Map.of(), null, 0);
+
+    /** A round or a vote needs at least two durable writes in sequence. */
+    private static final int SLOW_LOG_SYNC_MILLIS = 500;
+
+    boolean hasSlowDisk() {
+        return logSyncMillis >= SLOW_LOG_SYNC_MILLIS;
+    }
 }

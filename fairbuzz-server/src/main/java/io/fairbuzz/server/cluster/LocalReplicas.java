@@ -2,6 +2,7 @@ package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.NodeConfig;
+import io.fairbuzz.server.replication.ReplicaDirectory;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.shard.ShardHost;
@@ -113,10 +114,15 @@ final class LocalReplicas {
      */
     void deleteObsoleteReplicas(long currentVersion) throws IOException {
         if (currentVersion == reconciledVersion) {
+            Set<Integer> retainedShardIds = new HashSet<>();
             for (int shard : obsoleteShardIds) {
-                deleteReplica(shard);
+                if (canDeleteReplica(shard)) {
+                    deleteReplica(shard);
+                } else {
+                    retainedShardIds.add(shard);
+                }
             }
-            obsoleteShardIds = Set.of();
+            obsoleteShardIds = retainedShardIds;
             wasRegistered |= isRegistered(cache.getMap());
         }
     }
@@ -149,14 +155,32 @@ final class LocalReplicas {
 
     private void startReplica(int shard, List<String> members) throws IOException {
         LOGGER.info("Starting the replica of {} with members {}", Assignment.describeGroup(shard), members);
+        Path directory = identity.claimReplica(getGroupId(shard));
+        Assignment assignment = cache.getMap().findAssignment(shard);
+        if (assignment != null && assignment.formed()) {
+            new ReplicaDirectory(directory).markGroupFormed();
+        }
         if (shard == Assignment.CONTROL_GROUP) {
             ControlReplica replica = new ControlReplica(cluster, cache, controlExecutor);
-            logs.put(shard, replica.startGroup(replication, identity.claimReplica(ControlReplica.GROUP_ID), members));
+            logs.put(shard, replica.startGroup(replication, directory, members));
             controlReplica = replica;
         } else {
-            identity.claimReplica(ShardHost.getGroupId(shard));
             logs.put(shard, services.startReplica(shard, members));
         }
+    }
+
+    /** After {@code recover}, the map may be of another history. The control group answers for a shard that it lacks. */
+    private boolean canDeleteReplica(int shard) throws IOException {
+        ClusterMap map = cache.getMap();
+        int reportingShard = map.findAssignment(shard) == null ? Assignment.CONTROL_GROUP : shard;
+        return replication.canDeleteReplica(
+                getGroupId(reportingShard),
+                identity.getDirectory(getGroupId(shard)).path(),
+                map.getHosts(reportingShard));
+    }
+
+    private static String getGroupId(int shard) {
+        return shard == Assignment.CONTROL_GROUP ? ControlReplica.GROUP_ID : ShardHost.getGroupId(shard);
     }
 
     private void deleteReplica(int shard) throws IOException {

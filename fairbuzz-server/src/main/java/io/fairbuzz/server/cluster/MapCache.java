@@ -29,6 +29,7 @@ public final class MapCache implements ClusterView {
     private final int firstShardId;
     private final List<String> configuredFallbackEndpoints;
     private volatile ClusterMap map = ClusterMap.EMPTY;
+    private volatile long firstVersion;
     private Consumer<String> clusterIdListener = _ -> {};
 
     /** See {@link ClusterConfig} for the parameters. */
@@ -40,6 +41,11 @@ public final class MapCache implements ClusterView {
 
     ClusterMap getMap() {
         return map;
+    }
+
+    /** Returns the version of the first accepted map, or 0. */
+    long getFirstVersion() {
+        return firstVersion;
     }
 
     /** {@code listener} receives the cluster ID before the first map becomes visible. It may block. */
@@ -90,6 +96,7 @@ public final class MapCache implements ClusterView {
         }
         if (map.version == 0) {
             clusterIdListener.accept(accepted.getLast().clusterId());
+            firstVersion = accepted.getLast().version();
         }
         map = map.applyChanges(accepted);
         return true;

@@ -1,6 +1,8 @@
 package io.fairbuzz.server.cluster;
 
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The difference between two versions of the {@link ClusterMap}. Its JSON form is an entry of the control log and the
@@ -9,6 +11,7 @@ import java.util.List;
  * @param members added or replaced members
  * @param assignments added or replaced assignments
  * @param protocolVersion see {@link ClusterView#getProtocolVersion}; 0 in a change that release 0.1.0 wrote
+ * @param drainTombstones replaces {@link ClusterMap#drainTombstones}; null if they are unchanged, and before release 0.4.0
  */
 record MapChange(
         int format,
@@ -20,7 +23,8 @@ record MapChange(
         List<Assignment> assignments,
         List<Integer> removedShardIds,
         int nextShardId,
-        int protocolVersion) {
+        int protocolVersion,
+        @Nullable Map<String, Long> drainTombstones) {
     static final int FORMAT = 1;
 
     MapChange {

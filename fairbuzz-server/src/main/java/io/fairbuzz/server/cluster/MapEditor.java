@@ -1,5 +1,7 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.config.ClusterConfig;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class MapEditor {
     final Map<String, Member> members = new TreeMap<>();
     final Map<Integer, Assignment> assignments = new TreeMap<>();
+    final Map<String, Long> drainTombstones = new TreeMap<>();
     int nextShardId;
     int protocolVersion;
     private final ClusterMap base;
@@ -18,6 +21,7 @@ final class MapEditor {
         this.base = base;
         this.nextShardId = base.nextShardId;
         this.protocolVersion = base.protocolVersion;
+        drainTombstones.putAll(base.drainTombstones);
         base.members.forEach(this::putMember);
         base.getAssignments().forEach(this::putAssignment);
     }
@@ -33,6 +37,15 @@ final class MapEditor {
 
     void putMember(Member member) {
         members.put(member.nodeId(), member);
+    }
+
+    /** Evicts the oldest tombstone beyond {@link ClusterConfig#MAX_NODE_COUNT}. */
+    void addDrainTombstone(String nodeId) {
+        drainTombstones.put(nodeId, getNewVersion());
+        if (drainTombstones.size() > ClusterConfig.MAX_NODE_COUNT) {
+            drainTombstones.remove(Collections.min(drainTombstones.entrySet(), Map.Entry.comparingByValue())
+                    .getKey());
+        }
     }
 
     void putAssignment(Assignment assignment) {
@@ -60,7 +73,9 @@ final class MapEditor {
         List<Integer> removedShardIds = base.shardIds.stream()
                 .filter(shard -> !assignments.containsKey(shard))
                 .toList();
+        boolean hasEqualTombstones = drainTombstones.equals(base.drainTombstones);
         if (changedMembers.isEmpty()
+                && hasEqualTombstones
                 && removedNodeIds.isEmpty()
                 && changedAssignments.isEmpty()
                 && removedShardIds.isEmpty()
@@ -77,6 +92,7 @@ final class MapEditor {
                 changedAssignments,
                 removedShardIds,
                 nextShardId,
-                protocolVersion);
+                protocolVersion,
+                hasEqualTombstones ? null : Map.copyOf(drainTombstones));
     }
 }

@@ -44,12 +44,10 @@ final class MapPlanner {
             throw new IllegalStateException("the cluster writes protocol version " + map.protocolVersion
                     + ", but the release of node " + member.nodeId() + " reads at most " + heartbeat.protocolVersion());
         }
-        Heartbeat previous = heartbeats.findHeartbeat(member.nodeId());
-        if (previous != null
-                && previous.member().live()
-                && !previous.member().peerAddress().equals(member.peerAddress())) {
-            throw new IllegalStateException("node.id=" + member.nodeId() + " is in use by the running node at "
-                    + previous.member().peerAddress());
+        Member running = findRunningMember(map, member.nodeId());
+        if (running != null && !running.peerAddress().equals(member.peerAddress())) {
+            throw new IllegalStateException(
+                    "node.id=" + member.nodeId() + " is in use by the running node at " + running.peerAddress());
         }
         if (map.findMember(member.nodeId()) == null && map.members.size() >= ClusterConfig.MAX_NODE_COUNT) {
             throw new IllegalStateException(
@@ -57,6 +55,13 @@ final class MapPlanner {
         }
         heartbeats.recordHeartbeat(heartbeat);
         rooms.recordUpdates(heartbeat.roomUpdates());
+    }
+
+    /** Uses the map for a node that has not reported in this term, until its down timeout. */
+    private @Nullable Member findRunningMember(ClusterMap map, String nodeId) {
+        Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
+        Member member = heartbeat == null ? map.findMember(nodeId) : heartbeat.member();
+        return member != null && member.live() && heartbeats.getDownMillis(nodeId) < 0 ? member : null;
     }
 
     /** Returns the reason for a refusal, or null if the next change will carry the request. */
@@ -149,15 +154,25 @@ final class MapPlanner {
             Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
             if (heartbeat != null && heartbeats.hasReportedRecently(nodeId)) {
                 Member previous = base.findMember(nodeId);
+                Long removalVersion = map.drainTombstones.remove(nodeId);
+                // A process without a map from before the removal has an empty disk, and so is a new node.
+                boolean wasDrained = removalVersion != null
+                        && heartbeat.mapVersion() > 0
+                        && heartbeat.firstMapVersion() < removalVersion;
                 // A node that was down may have been repaired, so its speed is measured afresh.
                 map.putMember(heartbeat
                         .member()
-                        .withDraining(previous != null && previous.draining())
+                        .withDraining(previous == null ? wasDrained : previous.draining())
                         .withSlowLevel(previous != null && previous.live() ? previous.slowLevel() : 0));
             }
         }
         requestedDraining.entrySet().removeIf(request -> {
             Member member = base.findMember(request.getKey());
+            if (member == null && request.getValue()) {
+                map.addDrainTombstone(request.getKey());
+            } else if (member == null) {
+                map.drainTombstones.remove(request.getKey());
+            }
             return member == null || member.draining() == request.getValue();
         });
         requestedDraining.forEach(
@@ -189,13 +204,19 @@ final class MapPlanner {
         return assignment.getTarget().stream()
                 .filter(nodeId -> !assignment.replicas().contains(nodeId))
                 .map(nodeId -> heartbeats.findReplica(nodeId, assignment.shard()))
-                .allMatch(report -> report != null && !report.recovering());
+                .allMatch(report -> report != null && report.isReplicating());
     }
 
-    /** Removes the lost nodes that hold nothing. One that returns joins as a new member. */
+    /** Removes the lost nodes that hold nothing. During an upgrade, it removes only drained ones, because a removal can raise the protocol version. */
     private void removeUnusedMembers(MapEditor map, Set<String> lostNodeIds) {
         Set<String> unusedNodeIds = new HashSet<>(lostNodeIds);
         map.assignments.values().forEach(assignment -> assignment.getHosts().forEach(unusedNodeIds::remove));
+        if (heartbeats.isUpgrading(map.protocolVersion)) {
+            unusedNodeIds.removeIf(nodeId -> !map.getMember(nodeId).draining());
+        }
+        unusedNodeIds.stream()
+                .filter(nodeId -> map.getMember(nodeId).draining())
+                .forEach(map::addDrainTombstone);
         unusedNodeIds.forEach(map.members::remove);
         unusedNodeIds.forEach(heartbeats::removeNode);
     }

@@ -14,7 +14,7 @@ final class Readiness {
             String nodeId, ClusterConfig config, ClusterMap map, LocalReplicas replicas) {
         if (map.version == 0) {
             return "no node of cluster.seeds=" + config.seeds() + " has sent a cluster map; a new cluster forms once "
-                    + "all of cluster.founders=" + config.founders() + " run";
+                    + "all of cluster.founders=" + config.founders() + " and all seeds run";
         }
         if (!replicas.isRegistered(map)) {
             return "the control group has not registered this node's address";

@@ -1,11 +1,14 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.auth.SecurityReport;
+import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.config.Seed;
 import io.fairbuzz.server.transport.TransportException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,55 @@ final class SeedCheck {
         return check.result;
     }
 
+    /**
+     * Takes one probe of each of some other nodes. Completes with a refusal if more ready nodes have another stamp key than nodes have this one, and with an
+     * empty list as soon as that is ruled out. Unreachable nodes do not count.
+     */
+    static CompletableFuture<List<String>> findStampKeyRefusals(
+            List<CompletableFuture<Heartbeat>> probes, SecurityReport localSecurity) {
+        CompletableFuture<List<String>> result = new CompletableFuture<>();
+        Runnable evaluateProbes = () -> {
+            List<String> refusals = new ArrayList<>();
+            int pendingCount = 0;
+            int equalCount = 0;
+            for (CompletableFuture<Heartbeat> probe : probes) {
+                if (!probe.isDone()) {
+                    pendingCount++;
+                } else if (!probe.isCompletedExceptionally()) {
+                    Heartbeat peer = probe.join();
+                    String refusal = findKeyRefusal(peer, localSecurity);
+                    if (refusal != null && peer.ready()) {
+                        refusals.add(refusal);
+                    } else if (refusal == null && peer.security() != null) {
+                        equalCount++;
+                    }
+                }
+            }
+            if (refusals.size() + pendingCount <= equalCount) {
+                result.complete(List.of());
+            } else if (refusals.size() > equalCount + pendingCount) {
+                result.complete(refusals);
+            }
+        };
+        probes.forEach(probe -> probe.whenComplete((_, _) -> evaluateProbes.run()));
+        evaluateProbes.run();
+        return result;
+    }
+
+    /**
+     * Blocks, and returns whether every seed that is not a founder has answered that it has no map. A silent one may be a member of an existing cluster.
+     * The founders need no probe, because the first map waits for the heartbeats of all of them.
+     */
+    static boolean canFoundCluster(ClusterConfig config, Function<String, CompletableFuture<Heartbeat>> probeNode) {
+        return config.seeds().stream()
+                .map(Seed::nodeId)
+                .filter(nodeId -> !config.founders().contains(nodeId))
+                .allMatch(nodeId -> probeNode
+                        .apply(nodeId)
+                        .handle((seed, failure) -> failure == null && seed.mapVersion() == 0)
+                        .join());
+    }
+
     private static @Nullable String findClusterRefusal(Throwable failure, Path dataDirectory) {
         return failure.getCause() instanceof TransportException cause
                         && cause.getReason() == TransportException.Reason.OTHER_CLUSTER
@@ -47,7 +99,7 @@ final class SeedCheck {
     private static @Nullable String findKeyRefusal(Heartbeat seed, SecurityReport localSecurity) {
         return seed.security() == null || seed.security().hasEqualStampKey(localSecurity)
                 ? null
-                : "client.keys_file has another stamp_key than most of cluster.seeds, so this node would refuse valid answers. Copy the file of node "
+                : "client.keys_file has another stamp_key than most of cluster.seeds or of the running nodes, so this node would refuse valid answers. Copy the file of node "
                         + seed.member().nodeId();
     }
 

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines a map and the current reports of its members into one {@link ClusterStatus}. */
 final class StatusBuilder {
-    /** A round needs at least two durable writes in sequence. */
-    private static final int SLOW_LOG_SYNC_MILLIS = 500;
-
     private final ClusterMap map;
     private final HeartbeatTable heartbeats;
     private final Set<String> unreachableNodeIds;
@@ -124,6 +121,9 @@ final class StatusBuilder {
         String state = findAbsenceState(member.nodeId());
         if (state != null && !state.equals("unknown") && !member.draining()) {
             risks.add("Node " + member.nodeId() + " is " + state + ".");
+            if (heartbeats.isUpgrading(map.protocolVersion)) {
+                risks.add("The upgrade waits for node " + member.nodeId() + ". Start it, or drain it if it is lost.");
+            }
         }
         Heartbeat heartbeat = heartbeats.findHeartbeat(member.nodeId());
         if (heartbeat == null) {
@@ -134,7 +134,7 @@ final class StatusBuilder {
                     "Node " + member.nodeId()
                             + " was far slower than the others, and has been relieved of its shards' leadership and most players. Repair and restart it, or drain it.");
         }
-        if (heartbeat.load().logSyncMillis() >= SLOW_LOG_SYNC_MILLIS) {
+        if (heartbeat.load().hasSlowDisk()) {
             risks.add(
                     "The disk of node %s takes %d ms for a durable write, which delays rulings and can make requests time out."
                             .formatted(member.nodeId(), heartbeat.load().logSyncMillis()));
@@ -184,7 +184,7 @@ final class StatusBuilder {
         List<ReplicaStatus> replicas = new ArrayList<>();
         for (String nodeId : assignment.getHosts()) {
             ReplicaReport report = heartbeats.findReplica(nodeId, assignment.shard());
-            String role = nodeId.equals(leader) ? "leader" : describeRole(assignment, nodeId, report);
+            String role = nodeId.equals(leader) ? "leader" : describeRole(assignment, nodeId, report, leader != null);
             replicas.add(new ReplicaStatus(nodeId, role, report == null ? null : highestIndex - report.appliedIndex()));
         }
         String state = assessGroup(assignment, leader, replicas);
@@ -197,7 +197,8 @@ final class StatusBuilder {
                 replicas);
     }
 
-    private String describeRole(Assignment assignment, String nodeId, @Nullable ReplicaReport report) {
+    private String describeRole(
+            Assignment assignment, String nodeId, @Nullable ReplicaReport report, boolean hasLeader) {
         String absenceState = findAbsenceState(nodeId);
         if (absenceState != null) {
             return absenceState;
@@ -206,7 +207,10 @@ final class StatusBuilder {
         } else if (report == null) {
             return "unknown";
         }
-        return report.recovering() ? "recovering" : "follower";
+        if (report.recovering()) {
+            return "recovering";
+        }
+        return hasLeader && report.leaderless() ? "unreachable" : "follower";
     }
 
     /** Returns the group's state and adds its risks. */

@@ -82,6 +82,7 @@ class MapCacheTest {
                 List.of(assignment),
                 List.of(version - 1),
                 version + 1,
-                2);
+                2,
+                null);
     }
 }

@@ -199,7 +199,17 @@ class MapPlannerTest {
         assertThatThrownBy(() -> cluster.planner.recordHeartbeat(
                         cluster.map,
                         new Heartbeat(
-                                duplicate, 2, 0, false, 0, cluster.disk, List.of(), LoadReport.EMPTY, List.of(), null)))
+                                duplicate,
+                                2,
+                                0,
+                                0,
+                                false,
+                                0,
+                                cluster.disk,
+                                List.of(),
+                                LoadReport.EMPTY,
+                                List.of(),
+                                null)))
                 .hasMessage("node.id=n2 is in use by the running node at n2:1");
     }
 
@@ -265,5 +275,53 @@ class MapPlannerTest {
                 .map(nodeId -> cluster.map.findMember(nodeId).zone())
                 .distinct()
                 .count();
+    }
+
+    @Test
+    void newControlLeaderRefusesADuplicateThatReportsBeforeTheRunningNode() {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        cluster.replaceControlLeader();
+        Member original = cluster.runningNodes.put(
+                "n2", new Member("n2", "http://other", new HostPort("other", 1), "other", "z0", true, false));
+
+        assertThatThrownBy(() -> cluster.runSeconds(1)).hasMessage("node.id=n2 is in use by the running node at n2:1");
+
+        cluster.runningNodes.put("n2", original);
+        cluster.runSeconds(1);
+        assertThat(cluster.map.findMember("n2")).isEqualTo(original);
+        assertThat(cluster.getStatus().risks()).isEmpty();
+    }
+
+    @Test
+    void lostMemberPreventsTheVersionRaiseUntilItIsDrained() {
+        PlannerFixture cluster = PlannerFixture.formCluster(4);
+        cluster.protocolVersions.putAll(Map.of("n1", 3, "n2", 3, "n3", 3));
+        cluster.runningNodes.remove("n4");
+        cluster.runSeconds(3 * REBUILD_DELAY_SECONDS);
+        assertThat(cluster.map.protocolVersion).isEqualTo(2);
+        assertThat(cluster.getStatus().risks()).anyMatch(risk -> risk.contains("upgrade waits for node n4"));
+
+        cluster.planner.requestDraining(cluster.map, "n4", true);
+        cluster.runSeconds(3);
+        assertThat(cluster.map.protocolVersion).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,true", "true,false"})
+    void drainOutlastsTheRemovalUnlessTheNodeReturnsWithAnEmptyDisk(boolean hasEmptyDisk, boolean expectedDraining) {
+        PlannerFixture cluster = PlannerFixture.formCluster(4);
+        cluster.planner.requestDraining(cluster.map, "n4", true);
+        cluster.runSeconds(20);
+        Member drained = cluster.runningNodes.remove("n4");
+        cluster.runSeconds(2 * REBUILD_DELAY_SECONDS);
+        assertThat(cluster.map.findMember("n4")).isNull();
+
+        cluster.map = ClusterMap.EMPTY.applyChanges(List.of(cluster.map.toSnapshot()));
+        cluster.replaceControlLeader();
+        cluster.firstMapVersions.put("n4", hasEmptyDisk ? cluster.map.version : 1);
+        cluster.runningNodes.put("n4", drained);
+        cluster.runSeconds(10);
+
+        assertThat(cluster.map.findMember("n4").draining()).isEqualTo(expectedDraining);
     }
 }

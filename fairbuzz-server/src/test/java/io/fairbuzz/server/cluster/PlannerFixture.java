@@ -27,6 +27,8 @@ final class PlannerFixture {
     final Map<String, Integer> protocolVersions = new HashMap<>();
     DiskSpace disk = new DiskSpace(50L << 30, 100L << 30);
     final Map<String, LagMeter.Sample> lags = new HashMap<>();
+    final Map<String, Long> firstMapVersions = new HashMap<>();
+    Set<String> leaderlessNodeIds = Set.of();
     int logSyncMillis;
     int movedPlayerCount;
     MapPlanner planner;
@@ -154,7 +156,8 @@ final class PlannerFixture {
                                 1,
                                 countSeats(assignment.shard()),
                                 moved ? assignment.move().version() : 0,
-                                List.of()));
+                                List.of(),
+                                leaderlessNodeIds.contains(nodeId)));
             }
         }
         runningNodes.forEach((nodeId, member) -> planner.recordHeartbeat(
@@ -163,6 +166,7 @@ final class PlannerFixture {
                         member,
                         protocolVersions.getOrDefault(nodeId, 2),
                         map.version,
+                        firstMapVersions.getOrDefault(nodeId, 1L),
                         true,
                         countPlayers(nodeId),
                         disk,

@@ -9,6 +9,7 @@ import io.fairbuzz.server.storage.DiskSpace;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,5 +79,17 @@ class StatusBuilderTest {
                 })
                 .join();
         return StatusBuilder.buildStatus(cluster.config, cluster.map, reports, null, 1000L);
+    }
+
+    @Test
+    void followerWithoutContactToItsLeaderDegradesTheShard() {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        cluster.leaderlessNodeIds = Set.of("n3");
+        cluster.runSeconds(1);
+
+        assertThat(cluster.getStatus().shards())
+                .map(ShardStatus::state)
+                .containsExactlyInAnyOrder("degraded", "degraded", "healthy");
+        assertThat(cluster.getStatus().risks()).isNotEmpty().allMatch(risk -> risk.endsWith("n3 is unreachable."));
     }
 }
