@@ -104,6 +104,10 @@ public final class Archive {
         return new RosterMigration(store, rooms, roster);
     }
 
+    public RosterMerge getRosterMerge() {
+        return new RosterMerge(store);
+    }
+
     public PlayerErasureStore getPlayerErasures() {
         return new PlayerErasureStore(store);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.Sha256;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -35,6 +36,7 @@ final class ArchiveKeys {
     private static final byte RESTORE_PROGRESS = (byte) 200;
     private static final byte ROSTER_MIGRATION = (byte) 201;
     private static final byte PENDING_COMPACTION = (byte) 202;
+    private static final byte ROSTER_MERGE = (byte) 210;
 
     /** The prefixes of a room's data. The room ID follows each of them. */
     private static final List<Byte> ROOM_DATA = List.of(
@@ -46,6 +48,8 @@ final class ArchiveKeys {
 
     static final KeyRange ROOMS = KeyRange.ofPrefix(ROOM);
     static final KeyRange RULING_HEADERS = KeyRange.ofPrefix(HEADER);
+    static final KeyRange RESULT_PAGES = KeyRange.ofPrefix(RESULTS);
+    static final KeyRange ROSTER_MERGE_STATE = KeyRange.ofPrefix(ROSTER_MERGE);
     static final KeyRange DEPARTURES = KeyRange.ofPrefix(DEPARTURE);
     static final KeyRange QUESTION_BODIES = KeyRange.ofPrefix(QUESTION_BODY);
     static final KeyRange JUDGEMENTS = KeyRange.ofPrefix(JUDGEMENT);
@@ -88,6 +92,18 @@ final class ArchiveKeys {
 
     static byte[] createRosterMigrationKey() {
         return new byte[] {ROSTER_MIGRATION};
+    }
+
+    static byte[] createRosterMergeKey() {
+        return new byte[] {ROSTER_MERGE};
+    }
+
+    /** The key holds a hash, because the player may be erased. */
+    static byte[] createRosterRemovalKey(byte[] playerKey) {
+        return new BinaryWriter()
+                .writeByte(ROSTER_MERGE)
+                .appendBytes(Sha256.createDigest().digest(playerKey))
+                .toByteArray();
     }
 
     /** Returns the position in a feed key, or 0 for any other key. */

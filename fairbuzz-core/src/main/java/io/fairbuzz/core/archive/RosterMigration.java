@@ -9,8 +9,8 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the rosters of a shard's replicas equal, once. Release 0.1.0 stored no roster, so after an upgrade a replica knows of a player
- * only if the join follows its own snapshot. The primary logs its entries in pages, and each replica adopts who has joined.
+ * Derives roster entries from the data of release 0.1.0, which stored none, and applies the pages with which release 0.3.0 made
+ * each replica adopt its primary's roster. This release logs a {@link RosterMerge} instead.
  */
 public final class RosterMigration {
     private static final int MAX_PAGE_BYTES = 16 * 1024;
@@ -46,14 +46,8 @@ public final class RosterMigration {
                 new RosterEntry(playerId, true, null).encode());
     }
 
-    /** For any thread. */
-    public boolean isFinished() {
+    boolean isFinished() {
         return Arrays.equals(readRemainingRange().start(), ArchiveKeys.PLAYERS.end());
-    }
-
-    /** For the primary. An empty page is the last. */
-    public List<StoredValue> readNextPage() {
-        return readValues(readRemainingRange(), MAX_PAGE_BYTES);
     }
 
     /** Keeps the bans, invitations and seats that were committed since {@code page} was read. {@code hasSeat} takes a room ID and a player ID. */

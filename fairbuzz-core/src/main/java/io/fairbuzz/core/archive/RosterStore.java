@@ -40,6 +40,7 @@ public final class RosterStore {
     public void removePlayer(String roomId, String playerId) {
         if (!isBanned(roomId, playerId)) {
             store.delete(ArchiveKeys.createPlayerKey(roomId, playerId));
+            recordRemoval(roomId, playerId);
         }
     }
 
@@ -47,6 +48,7 @@ public final class RosterStore {
     public void erasePlayer(String roomId, String playerId) {
         if (isBanned(roomId, playerId)) {
             putEntry(roomId, new RosterEntry(playerId, false, PlayerErasure.ERASED_REASON));
+            recordRemoval(roomId, playerId);
         }
         removePlayer(roomId, playerId);
         store.delete(ArchiveKeys.createDepartureKey(roomId, playerId));
@@ -68,6 +70,10 @@ public final class RosterStore {
         KeyRange range = KeyRange.ofPrefix(ArchiveKeys.createPlayerKey(roomId, ""));
         return store.listValues(
                 range.startAfter(ArchiveKeys.createPlayerKey(roomId, afterPlayerId)), limit, RosterEntry::read);
+    }
+
+    private void recordRemoval(String roomId, String playerId) {
+        new RosterMerge(store).recordRemoval(ArchiveKeys.createPlayerKey(roomId, playerId));
     }
 
     private @Nullable RosterEntry findEntry(String roomId, String playerId) {

@@ -4,6 +4,7 @@ import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.codec.Sha256;
+import io.fairbuzz.core.model.PlayerResult;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * The checksum of a bounded run of a shard's stored values. It is equal on all replicas at one log index.
  *
  * @param nextAfterKey where the next run starts; empty at the end of the store
+ * @param hasFormat1Results whether the run has results of release 0.1.0, for which release 0.3.0 computes another checksum
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record StoreDigest(long checksum, byte[] nextAfterKey) {
+public record StoreDigest(long checksum, byte[] nextAfterKey, boolean hasFormat1Results) {
     private static final int MAX_RUN_BYTES = 64 * 1024;
 
     /** Omits the data of deleted rooms, which each replica erases in its own time. */
@@ -29,7 +31,8 @@ public record StoreDigest(long checksum, byte[] nextAfterKey) {
                 .digest(new BinaryWriter().writeList(values).toByteArray());
         return new StoreDigest(
                 ByteBuffer.wrap(hash).getLong(),
-                values.isEmpty() ? new byte[0] : values.getLast().key());
+                values.isEmpty() ? new byte[0] : values.getLast().key(),
+                values.stream().anyMatch(stored -> isOfFormat1Ruling(archive, ArchiveKeys.RESULT_PAGES, stored.key())));
     }
 
     /** Removes what depends on whether a replica has a write of release 0.1.0 from that release's snapshot or from its log. */
@@ -43,12 +46,33 @@ public record StoreDigest(long checksum, byte[] nextAfterKey) {
             if (ArchiveKeys.parseFeedPosition(key) > 0) {
                 return new StoredValue(key, FeedItem.read(reader).encode());
             }
-            RulingHeader ruling = ArchiveKeys.QUESTION_BODIES.contains(key)
-                    ? archive.findRuling(ArchiveKeys.parseRoomId(key), ArchiveKeys.parseQuestion(key))
-                    : null;
-            return ruling != null && ruling.summary().closeReason() == null ? null : stored;
+            if (isOfFormat1Ruling(archive, ArchiveKeys.RESULT_PAGES, key)) {
+                List<PlayerResult> results = reader.readList(source -> clearUnrankedFlag(PlayerResult.read(source)));
+                return new StoredValue(
+                        key, new BinaryWriter().writeList(results).toByteArray());
+            }
+            return isOfFormat1Ruling(archive, ArchiveKeys.QUESTION_BODIES, key) ? null : stored;
         } catch (MalformedDataException _) {
             return stored;
+        }
+    }
+
+    /** Releases 0.2.0 and 0.3.0 lost this flag when they replayed the log. */
+    private static PlayerResult clearUnrankedFlag(PlayerResult result) {
+        return result.rank() > 0 || result.judged() == null
+                ? result
+                : result.withRank(0, result.judged().withUnexplainedDelay(false));
+    }
+
+    /** Returns whether {@code key} is in {@code range}, and names a question that release 0.1.0 ruled. */
+    private static boolean isOfFormat1Ruling(Archive archive, KeyRange range, byte[] key) {
+        try {
+            RulingHeader ruling = range.contains(key)
+                    ? archive.findRuling(ArchiveKeys.parseRoomId(key), ArchiveKeys.parseQuestion(key))
+                    : null;
+            return ruling != null && ruling.summary().closeReason() == null;
+        } catch (MalformedDataException _) {
+            return false;
         }
     }
 }

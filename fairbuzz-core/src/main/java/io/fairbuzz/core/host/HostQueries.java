@@ -3,6 +3,7 @@ package io.fairbuzz.core.host;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Room;
@@ -24,9 +25,9 @@ public final class HostQueries {
     private final boolean readOnly;
     private final ListQueries lists;
 
-    /** Creates an instance that knows the age of no question. */
+    /** Creates an instance that knows the age of no question, for a cluster of this release. */
     public HostQueries(ShardState state, boolean readOnly) {
-        this(state, readOnly, _ -> Durations.UNKNOWN);
+        this(state, readOnly, _ -> Durations.UNKNOWN, NodeProtocol.VERSION_4);
     }
 
     /**
@@ -34,12 +35,13 @@ public final class HostQueries {
      *
      * @param readOnly marks a restored shard, which cannot know what happened after its backup
      * @param questionAges by room ID, the age of the open question in microseconds, or {@link Durations#UNKNOWN}
+     * @param protocolVersion the version that every member reads
      */
-    public HostQueries(ShardState state, boolean readOnly, ToLongFunction<String> questionAges) {
+    public HostQueries(ShardState state, boolean readOnly, ToLongFunction<String> questionAges, int protocolVersion) {
         this.state = state;
         this.archive = state.getArchive();
         this.readOnly = readOnly;
-        this.lists = new ListQueries(state, readOnly, questionAges);
+        this.lists = new ListQueries(state, readOnly, questionAges, protocolVersion);
     }
 
     /** Returns whether only the primary can answer {@code request}. */
@@ -62,6 +64,7 @@ public final class HostQueries {
                     HostRequest.DeleteRoom _,
                     HostRequest.AppendEmptyEntry _,
                     HostRequest.ImportPage _,
+                    HostRequest.MergeRoster _,
                     HostRequest.MigrateRoster _ -> true;
             case HostRequest.GetRoom _,
                     HostRequest.GetRuling _,

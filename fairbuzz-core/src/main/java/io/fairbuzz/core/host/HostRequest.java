@@ -3,6 +3,7 @@ package io.fairbuzz.core.host;
 import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
+import io.fairbuzz.core.archive.RosterPage;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
@@ -345,7 +346,20 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** Commits the next page of the roster migration. Answered with {@link HostReply.Created}. */
+    /** Answered with {@link HostReply.Created}. */
+    record MergeRoster(RosterPage page) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(80).writeValue(page);
+        }
+    }
+
+    /** Only release 0.3.0 sends this request, and it is refused. */
     record MigrateRoster() implements HostRequest {
         @Override
         public void write(BinaryWriter writer) {
@@ -430,6 +444,7 @@ public sealed interface HostRequest extends Encodable {
             case 53 -> new GetRestoreState();
             case 54 -> new FindRoomClaim(reader.readHex());
             case 55 -> new MigrateRoster();
+            case 80 -> new MergeRoster(RosterPage.read(reader));
             case 60 -> OpenQuestions.read(reader, true);
             case 61 -> new ErasePlayer(reader.readString(), reader.readString());
             case 70 ->

@@ -26,12 +26,14 @@ final class ListQueries {
     private final Archive archive;
     private final boolean restored;
     private final ToLongFunction<String> questionAges;
+    private final int protocolVersion;
 
-    ListQueries(ShardState state, boolean restored, ToLongFunction<String> questionAges) {
+    ListQueries(ShardState state, boolean restored, ToLongFunction<String> questionAges, int protocolVersion) {
         this.state = state;
         this.restored = restored;
         this.archive = state.getArchive();
         this.questionAges = questionAges;
+        this.protocolVersion = protocolVersion;
     }
 
     QueryStep listRooms(HostRequest.ListRooms request) {
@@ -114,7 +116,7 @@ final class ListQueries {
                 number,
                 archive.findQuestionBody(header),
                 null,
-                JudgedRuling.load(archive, header),
+                JudgedRuling.load(archive, header, protocolVersion),
                 mayLackJudgements(roomId));
     }
 

@@ -44,7 +44,6 @@ final class PlayerEraser {
     /** The erasures whose visited questions need no second visit: they began in this term, and nothing has invalidated them. */
     private final Set<HostRequest.ErasePlayer> currentErasures = new HashSet<>();
 
-    private int uncommittedStartCount;
     private long intervalEndsAt = Long.MIN_VALUE;
 
     /** Omits each erasure's last step, so that small rooms are not paced. At the limit, no step is in flight. */
@@ -115,20 +114,13 @@ final class PlayerEraser {
         }
     }
 
-    /** Returns whether the committed roster may have an entry whose erasure is proposed. */
-    boolean hasUncommittedStart() {
-        return uncommittedStartCount > 0;
-    }
-
     private void startErasure(HostRequest.ErasePlayer request, Consumer<HostReply> reply) {
         if (state.getArchive().getRoster().hasJoined(request.roomId(), request.playerId())) {
             currentErasures.remove(request);
         }
         // A late answer that has arrived is proposed by an earlier callback, and so precedes the first step.
         primary.removePlayer(request.roomId(), request.playerId(), false);
-        uncommittedStartCount++;
         primary.commitRecord(new LogRecord.StartPlayerErasure(request.roomId(), request.playerId()), _ -> {
-            uncommittedStartCount--;
             PlayerErasure erasure = erasures.findErasure(request.roomId(), request.playerId());
             if (erasure == null || erasure.nextQuestion() == 1) {
                 currentErasures.add(request);

@@ -20,7 +20,7 @@ public final class RestoreGate {
             return HostReply.Reason.UNAVAILABLE;
         }
         boolean isImport = request instanceof HostRequest.ImportPage;
-        if (protocolVersion < NodeProtocol.VERSION_3 && (isImport || request instanceof HostRequest.MigrateRoster)) {
+        if ((protocolVersion < NodeProtocol.VERSION_3 && isImport) || request instanceof HostRequest.MigrateRoster) {
             return HostReply.Reason.UNAVAILABLE;
         }
         if (!restored) {
@@ -44,8 +44,11 @@ public final class RestoreGate {
 
     private static HostReply.@Nullable Reason findCommandRefusal(ShardState state, HostRequest request) {
         return switch (request) {
-            case HostRequest.CloseRoom _, HostRequest.DeleteRoom _, HostRequest.GetMedia _, HostRequest.ErasePlayer _ ->
-                null;
+            case HostRequest.CloseRoom _,
+                    HostRequest.DeleteRoom _,
+                    HostRequest.GetMedia _,
+                    HostRequest.ErasePlayer _,
+                    HostRequest.MergeRoster _ -> null;
             case HostRequest.Judge judge -> requireInBackup(state, judge.roomId(), judge.question());
             // The retry of a creation, which has no effect.
             case HostRequest.CreateRoom create -> requireInBackup(state, create.roomId(), 0);

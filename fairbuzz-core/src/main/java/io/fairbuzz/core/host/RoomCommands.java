@@ -68,12 +68,9 @@ public final class RoomCommands {
                 primary.commitRecord(
                         new LogRecord.ImportPage(next.page()),
                         _ -> reply.accept(HostReply.RestoreState.load(archive.getRestore())));
-            // A page that is read before an erasure and applied after it would restore the roster entry.
-            case HostRequest.MigrateRoster _
-            when playerEraser.hasUncommittedStart() -> reply.accept(new HostReply.Failure(HostReply.Reason.OVERLOADED));
-            case HostRequest.MigrateRoster _ ->
+            case HostRequest.MergeRoster merge ->
                 primary.commitRecord(
-                        new LogRecord.MigrateRoster(archive.getRosterMigration().readNextPage()),
+                        new LogRecord.MergeRoster(archive.getRosterMerge().omitStaleEntries(merge.page())),
                         _ -> reply.accept(DONE));
             case HostRequest.AppendEmptyEntry _ ->
                 primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> reply.accept(DONE));

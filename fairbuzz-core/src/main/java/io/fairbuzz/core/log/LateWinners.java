@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the late answers that beat one question's current outcome, and reports each once in the feed. */
@@ -50,6 +51,16 @@ public final class LateWinners {
         return listReported().stream().filter(this::isUnresolved).toList();
     }
 
+    /** Like {@link #listUnresolved}, followed by the answers of protocol version 2 that beat the outcome. Those have no feed event. */
+    public List<LateWinner> listAllUnresolved() {
+        List<LateWinner> winners = new ArrayList<>(listUnresolved());
+        // A ruling with a collection limit has protocol version 3, and so have the answers after it.
+        if (!header.evidence().hasCollectionLimit()) {
+            collectStoredWinners(winners, late -> !isReportable(late));
+        }
+        return winners.subList(0, Math.min(winners.size(), MAX_COUNT));
+    }
+
     /** A reported answer beats every later winner too, so an erased one needs no tie-break by its player ID. */
     private boolean isUnresolved(LateWinner late) {
         return late.isErased()
@@ -73,12 +84,20 @@ public final class LateWinners {
 
     /** Call after a disqualification has given the question a slower winner, or none. */
     void reportStoredAnswers(Feed feed) {
-        QuestionSettings settings = archive.findQuestionBody(header);
         List<LateWinner> winners = new ArrayList<>(listReported());
         int reportedCount = winners.size();
+        collectStoredWinners(winners, LateWinners::isReportable);
+        for (int index = reportedCount; index < winners.size(); index++) {
+            appendItem(winners.get(index), index + 1, feed);
+        }
+    }
+
+    /** Adds to {@code winners} the stored answers that pass {@code filter} and beat the outcome. */
+    private void collectStoredWinners(List<LateWinner> winners, Predicate<JudgedAnswer> filter) {
+        QuestionSettings settings = archive.findQuestionBody(header);
         archive.getLateWinners().scanLateAnswers(roomId, question, (playerId, late) -> {
             LateWinner winner = new LateWinner(playerId, late.answer().reactionMicros());
-            if (isReportable(late)
+            if (filter.test(late)
                     && beatsWinner(playerId, winner.reactionMicros())
                     && isValid(late, settings)
                     && !winners.contains(winner)) {
@@ -86,9 +105,6 @@ public final class LateWinners {
             }
             return winners.size() < MAX_COUNT;
         });
-        for (int index = reportedCount; index < winners.size(); index++) {
-            appendItem(winners.get(index), index + 1, feed);
-        }
     }
 
     private void appendItem(LateWinner winner, int sequence, Feed feed) {

@@ -4,6 +4,7 @@ import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomExpiry;
 import io.fairbuzz.core.archive.RoomMetadata;
+import io.fairbuzz.core.archive.RosterPage;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
@@ -300,7 +301,20 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
-    /** The primary's next page of the {@link io.fairbuzz.core.archive.RosterMigration}. */
+    /** A step of the {@link io.fairbuzz.core.archive.RosterMerge}. */
+    record MergeRoster(RosterPage page) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(80).writeValue(page);
+        }
+    }
+
+    /** A page of the {@link io.fairbuzz.core.archive.RosterMigration}. Only the logs of release 0.3.0 hold this record. */
     record MigrateRoster(List<StoredValue> page) implements LogRecord {
         @Override
         public int getProtocolVersion() {
@@ -387,6 +401,7 @@ public sealed interface LogRecord extends Encodable {
             case 30 -> new ExpireRoom(RoomExpiry.read(reader));
             case 50 -> new ImportPage(RestorePage.read(reader));
             case 51 -> new MigrateRoster(reader.readList(StoredValue::read));
+            case 80 -> new MergeRoster(RosterPage.read(reader));
             case 60 -> new StartPlayerErasure(reader.readString(), reader.readString());
             case 61 -> new ContinuePlayerErasure(reader.readString(), reader.readString());
             case 70 -> new AnnounceMedia(reader.readString(), reader.readList(BinaryReader::readString));

@@ -112,20 +112,27 @@ public final class RankingBuilder {
 
     /** Finds the flags and the winner. In format 1, each answer was flagged when it was bound. */
     private void judgeMargins() {
+        if (format == 1) {
+            for (int index : order) {
+                flagged.set(
+                        index,
+                        requireNonNull(answers.getParticipant(index).judged())
+                                .evidence()
+                                .unexplainedDelay());
+            }
+        }
         long nextReactionMicros = findReactionPastCutoff();
         long runnerUpReactionMicros = nextReactionMicros;
         int winnerIndex = -1;
         for (int position = rankedCount - 1; position >= 0; position--) {
             int index = order[position];
-            flagged.set(
-                    index,
-                    format > 1
-                            ? DelayFlags.isFlagged(
-                                    answers.getUnexplainedMicros(index),
-                                    nextReactionMicros - answers.getReactionMicros(index))
-                            : requireNonNull(answers.getParticipant(index).judged())
-                                    .evidence()
-                                    .unexplainedDelay());
+            if (format > 1) {
+                flagged.set(
+                        index,
+                        DelayFlags.isFlagged(
+                                answers.getUnexplainedMicros(index),
+                                nextReactionMicros - answers.getReactionMicros(index)));
+            }
             if (!answers.isIncorrect(index)) {
                 runnerUpReactionMicros = nextReactionMicros;
                 nextReactionMicros = answers.getReactionMicros(index);

@@ -108,6 +108,7 @@ public final class ShardState {
                 yield true;
             }
             case LogRecord.ImportPage next -> importPage(next.page());
+            case LogRecord.MergeRoster merge -> archive.getRosterMerge().applyPage(merge.page());
             case LogRecord.MigrateRoster migrate -> {
                 archive.getRosterMigration().applyPage(migrate.page(), this::hasSeat);
                 yield true;

@@ -5,8 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.RankingBuilder;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.Answer;
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.model.RulingSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -58,14 +67,15 @@ class StoreDigestTest {
         List.of("p2", "onlyFollower", "banned", "z")
                 .forEach(playerId -> follower.getArchive().getRoster().markJoined(ROOM, playerId));
         RosterMigration migration = primary.getArchive().getRosterMigration();
-        List<StoredValue> firstPage = migration.readNextPage();
+        List<StoredValue> firstPage = readMigrationPage(new byte[0]);
         applyRecord(new LogRecord.SetBan(ROOM, "banned", "reason"));
         applyRecord(new LogRecord.InvitePlayers(ROOM, List.of("invited")));
         applyRecord(new LogRecord.SeatPlayer(ROOM, "joined", 1));
         applyRecord(new LogRecord.MigrateRoster(firstPage));
         applyRecord(new LogRecord.MigrateRoster(firstPage));
-        while (!migration.isFinished()) {
-            applyRecord(new LogRecord.MigrateRoster(migration.readNextPage()));
+        for (List<StoredValue> page = firstPage; !migration.isFinished(); ) {
+            page = readMigrationPage(page.getLast().key());
+            applyRecord(new LogRecord.MigrateRoster(page));
         }
 
         assertThat(listChecksums(0)).isEqualTo(listChecksums(1));
@@ -95,6 +105,41 @@ class StoreDigestTest {
                         .getRoster()
                         .listEntries(ROOM, "", 1))
                 .containsExactly(new RosterEntry("departed", true, null));
+    }
+
+    @Test
+    void aRulingOfFormatOneKeepsTheFlagOfARefusedAnswerAndTheDigestIgnoresItsLoss() {
+        applyRecord(new LogRecord.SeatPlayer(ROOM, "p1", 1));
+        applyRecord(new LogRecord.OpenQuestion(ROOM, 1, new QuestionSettings("1", 1, 0, null, null, List.of(), "00")));
+        var evidence =
+                new AnswerEvidence(1, 1, 1, 1, 1, 0, 0, false, false, true, null, Durations.UNKNOWN, false, false);
+        applyRecord(new LogRecord.BindAnswer(
+                ROOM, 1, "p1", new JudgedAnswer(new Answer(5, null), RefusalReason.LATE, evidence)));
+        var close = new CloseEvidence(CloseEvidence.Reason.ALL_RESPONDED, 1, 1, 0, false);
+        RulingSummary summary = RankingBuilder.computeRanking(
+                        ROOM, primary.findOpenQuestion(ROOM, 1), close.reason(), 1)
+                .getShared()
+                .summary();
+        applyRecord(new LogRecord.Ruling(ROOM, 1, 1, summary.cutoffMicros(), summary.digest(), close, 1));
+        primary.saveLiveState();
+        follower.saveLiveState();
+        RulingHeader header = primary.getArchive().findRuling(ROOM, 1);
+        follower.getArchive()
+                .updateResult(
+                        header,
+                        "p1",
+                        (_, result) -> result.withRank(0, result.judged().withUnexplainedDelay(false)));
+
+        assertThat(primary.getArchive().findResult(header, "p1").judged().evidence())
+                .isEqualTo(evidence);
+        assertThat(listChecksums(0)).isEqualTo(listChecksums(1));
+        assertThat(StoreDigest.compute(stores.getFirst(), new byte[0]).hasFormat1Results())
+                .isTrue();
+    }
+
+    /** Returns the page that a primary of release 0.3.0 logs. */
+    private List<StoredValue> readMigrationPage(byte[] afterKey) {
+        return stores.getFirst().listValues(ArchiveKeys.PLAYERS.startAfter(afterKey), 1000);
     }
 
     private void applyRecord(LogRecord record) {

@@ -108,6 +108,21 @@ class LateWinnerTest {
         assertThat(listEvents()).hasSize(2);
     }
 
+    @Test
+    void outcomeListsAnAnswerOfProtocolVersion2AfterTheUpgrade() {
+        shard.protocolVersion = 2;
+        shard.openQuestion(2, new QuestionSettings("2", 600_000, 100_000, null, null, List.of(), "00"));
+        shard.advanceMillis(500);
+        first.session.onAnswer(2, first.prompt.stamp(), 300_000, null, shard.now, shard.now);
+        shard.advanceMillis(6000);
+        late.session.onAnswer(2, late.prompt.stamp(), 250_000, null, shard.now, shard.now);
+        shard.advanceMillis(150);
+        shard.protocolVersion = 4;
+
+        assertThat(shard.getJudgedRuling(2).lateWinners()).containsExactly(new LateWinner("late", 250_000));
+        assertThat(listReported()).isEmpty();
+    }
+
     private void sendAnswer(TestConnection connection, long reactionMillis, String choice) {
         connection.session.onAnswer(1, connection.prompt.stamp(), reactionMillis * 1000, choice, shard.now, shard.now);
         shard.advanceMillis(150);

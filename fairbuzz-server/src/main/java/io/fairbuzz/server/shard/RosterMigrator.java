@@ -1,19 +1,25 @@
 package io.fairbuzz.server.shard;
 
+import io.fairbuzz.core.archive.RosterMerge;
+import io.fairbuzz.core.archive.RosterPage;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.server.cluster.ClusterView;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link io.fairbuzz.core.archive.RosterMigration} of the shards that this node leads, and notes its end on each replica. */
+/** Logs the pages of this node's replicas for their {@link RosterMerge}, and notes its end on each replica. */
 public final class RosterMigrator implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RosterMigrator.class);
     private static final long POLL_INTERVAL_SECONDS = 2;
+    private static final long APPLY_TIMEOUT_SECONDS = 10;
     /** Bounds the migration's share of a shard's log. */
     private static final int MAX_PAGES_PER_POLL = 32;
 
@@ -23,6 +29,9 @@ public final class RosterMigrator implements AutoCloseable {
     private final ClusterView cluster;
     private final ShardClient client;
     private final String localNodeId;
+
+    /** By shard, the key of the last logged entry. */
+    private final Map<Integer, byte[]> afterKeys = new HashMap<>();
 
     public RosterMigrator(ShardHost host, ClusterView cluster, ShardClient client, String localNodeId) {
         this.host = host;
@@ -44,22 +53,46 @@ public final class RosterMigrator implements AutoCloseable {
     private void pollReplica(int shard) {
         HostedReplica hosted = host.findReplica(shard);
         if (hosted == null || cluster.getProtocolVersion() < NodeProtocol.VERSION_3) {
+            afterKeys.remove(shard);
             return;
         }
         try {
             for (int pageCount = 0; pageCount < MAX_PAGES_PER_POLL && !hosted.migrated; pageCount++) {
-                // The replicas of a restored shard have imported the same roster.
-                if (hosted.readOnly || hosted.archive.getRosterMigration().isFinished()) {
+                if (hosted.archive.getRosterMerge().isFinished()) {
                     hosted.migrated = true;
-                } else if (!localNodeId.equals(hosted.environment.findLeader())
-                        || client.sendRequest(shard, new HostRequest.MigrateRoster())
-                                        .join()
-                                instanceof HostReply.Failure) {
+                } else if (!logNextPage(shard, hosted)) {
                     return;
                 }
             }
         } catch (RuntimeException exception) {
             LOGGER.warn("The roster migration of shard {} will be retried: {}", shard, exception.toString());
         }
+    }
+
+    /** Returns whether a page was committed and applied here. */
+    private boolean logNextPage(int shard, HostedReplica hosted) {
+        List<String> replicaNodeIds = cluster.getReplicas(shard);
+        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_4
+                || hosted.getLog().isRecovering()
+                || hosted.environment.findLeader() == null
+                || !replicaNodeIds.contains(localNodeId)) {
+            return false;
+        }
+        RosterPage page = hosted.archive
+                .getRosterMerge()
+                .readNextPage(afterKeys.getOrDefault(shard, new byte[0]), localNodeId, replicaNodeIds);
+        if (page == null
+                || client.sendRequest(shard, new HostRequest.MergeRoster(page)).join() instanceof HostReply.Failure) {
+            return false;
+        }
+        if (!page.entries().isEmpty()) {
+            afterKeys.put(shard, page.entries().getLast().key());
+        }
+        hosted.getLog()
+                .confirmRead()
+                .thenRunAsync(() -> {}, hosted.thread)
+                .orTimeout(APPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        return true;
     }
 }
