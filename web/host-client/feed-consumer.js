@@ -25,8 +25,8 @@ const FATAL_STATUSES = [400, 401, 403];
  *   `loadCursor`. Other partitions are read from their start.
  * @property {AbortSignal} [signal] Stops the consumer.
  * @property {(error: unknown) => void} [onError] Called before each retry. Default: `console.warn`.
- * @property {(partition: string, cursor: string | undefined) => void} [onRestore] Called once if the cluster was
- *   restored from a backup that lacks events which this consumer has processed. Default: `console.warn`.
+ * @property {(partition: string, cursor: string | undefined) => void} [onRestore] Called once for each cursor that a
+ *   restored backup lacks: events which this consumer has processed are lost. Default: `console.warn`.
  */
 
 /**
@@ -55,8 +55,8 @@ class FeedConsumer {
   #failureController = new AbortController();
   /** @type {Map<string, Promise<void>>} */
   #loopsByPartition = new Map();
-  /** @type {Set<string>} */
-  #restoredPartitions = new Set();
+  /** @type {Set<string>} Each partition and cursor that `onRestore` has had. */
+  #reportedPositions = new Set();
 
   /**
    * @param {HostClient} host
@@ -103,8 +103,9 @@ class FeedConsumer {
       page = await this.#host.readFeedEvents(partition, { after, wait_ms: LONG_POLL_MS, signal });
     } catch (error) {
       if (!(error instanceof HostApiError) || error.code !== 'not_in_backup') throw error;
-      if (!this.#restoredPartitions.has(partition)) this.#options.onRestore(partition, after);
-      this.#restoredPartitions.add(partition);
+      const lostPosition = `${partition}/${after}`;
+      if (!this.#reportedPositions.has(lostPosition)) this.#options.onRestore(partition, after);
+      this.#reportedPositions.add(lostPosition);
       // A cluster of release 0.2.0 appends nothing to a restored partition.
       if (error.resumeCursor === undefined) return sleep(RESTORED_PARTITION_INTERVAL_MS, signal);
       position.readCursor = error.resumeCursor;

@@ -91,6 +91,29 @@ test('continues at resume_cursor, and passes the saved cursor to the handler', a
   assert.deepEqual(calls, ['restore 9', 'page 9 5']);
 });
 
+test('reports each of two restores of a partition once', async (context) => {
+  const node = await startFakeNode(context, ({ path, query }) => {
+    if (path === '/v1/feeds') return { body: { partitions: ['0'] } };
+    const { status, body } = createProblem(410, 'not_in_backup');
+    return query.after === '4' ? createPage(query.after) : { status, body: { ...body, resume_cursor: '4' } };
+  });
+  const controller = new AbortController();
+  /** @type {(string | undefined)[]} */
+  const reportedCursors = [];
+  let pageCount = 0;
+
+  await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key' }), {
+    cursors: { 0: '9' },
+    signal: controller.signal,
+    onRestore: (_, cursor) => reportedCursors.push(cursor),
+    handlePage() {
+      if (++pageCount === 3) controller.abort();
+    },
+  });
+
+  assert.deepEqual(reportedCursors, ['9', '5']);
+});
+
 test('rejects for a wrong API key and for unusable cursors', async (context) => {
   const node = await startFakeNode(context, () => createProblem(401, 'unauthorized'));
   const host = new HostClient({ urls: [node.url], apiKey: 'key' });

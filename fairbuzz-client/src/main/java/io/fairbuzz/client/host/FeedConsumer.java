@@ -39,7 +39,7 @@ public final class FeedConsumer implements AutoCloseable {
         }
 
         /**
-         * Called once if the cluster was restored from a backup that is older than {@code cursor}: it has lost entries
+         * Called once for each {@code cursor} that is newer than a restored backup: the cluster has lost entries
          * that this consumer has processed. The consumer then continues with the entries since the restore, which
          * may close a room a second time. After an exception, the call is repeated.
          */
@@ -87,7 +87,9 @@ public final class FeedConsumer implements AutoCloseable {
     /** Lacks a partition whose saved cursor is unknown. */
     private final Map<String, Position> positions = new ConcurrentHashMap<>();
 
-    private final Set<String> restoredPartitions = ConcurrentHashMap.newKeySet();
+    /** Each partition and cursor that {@link Handler#handleRestore} has had. */
+    private final Set<String> reportedPositions = ConcurrentHashMap.newKeySet();
+
     private final Handler handler;
     private final PageReader reader;
 
@@ -167,9 +169,10 @@ public final class FeedConsumer implements AutoCloseable {
                     partition, new Position(page.cursor(), page.isEmpty() ? position.savedCursor() : page.cursor()));
             return Duration.ZERO;
         } catch (CursorNotInBackupException e) {
-            if (cursor != null && !restoredPartitions.contains(partition)) {
+            String lostPosition = partition + "/" + cursor;
+            if (cursor != null && !reportedPositions.contains(lostPosition)) {
                 handler.handleRestore(partition, cursor);
-                restoredPartitions.add(partition);
+                reportedPositions.add(lostPosition);
             }
             if (e.resumeCursor == null) {
                 // A cluster of release 0.2.0 appends nothing to a restored partition.

@@ -304,6 +304,34 @@ class HostClientTest {
     }
 
     @Test
+    void reportsASecondRestoreOfAPartition() throws Exception {
+        client = new HostClient(startNodes(1, exchange -> {
+            String query = exchange.getRequestURI().getQuery();
+            if (query == null) {
+                sendJson(exchange, 200, new FeedPartitions(List.of("0")));
+            } else if (query.endsWith("after=4")) {
+                sendJson(exchange, 200, Map.of("events", List.of(Map.of("type", "room_closed")), "cursor", "5"));
+            } else {
+                sendJson(exchange, 410, new Problem("about:blank", "Gone", 410, "not_in_backup", "detail", "4"));
+            }
+        }));
+        BlockingQueue<String> reportedCursors = new LinkedBlockingQueue<>();
+        try (FeedConsumer unused = FeedConsumer.startEvents(
+                client, partition -> "9", new FeedConsumer.TransactionHandler<FeedEventPage>() {
+                    @Override
+                    public void commitPage(String partition, String previousCursor, FeedEventPage page) {}
+
+                    @Override
+                    public void handleRestore(String partition, String cursor) {
+                        reportedCursors.add(cursor);
+                    }
+                })) {
+            assertThat(reportedCursors.take()).isEqualTo("9");
+            assertThat(reportedCursors.poll(10, TimeUnit.SECONDS)).isEqualTo("5");
+        }
+    }
+
+    @Test
     void splitsABulkOpeningAndRetriesOnlyUnavailableRooms() throws Exception {
         List<Integer> batchSizes = new CopyOnWriteArrayList<>();
         Map<String, Integer> firstStatuses = Map.of("r3", 503, "r5", 404, "r7", 429);
