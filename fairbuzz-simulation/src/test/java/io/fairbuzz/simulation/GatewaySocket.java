@@ -74,10 +74,10 @@ final class GatewaySocket implements PlayerConnection {
         enqueueFrame(_ -> {
             loop.process.sockets.remove(this);
             handshakes.recordClose(this, loop.thread.readClock());
-            if (session != null
-                    && (closeCode == CloseCodes.GOING_AWAY
-                            || (closeCode == CloseCodes.SURPLUS && moveSentAt != Simulator.NEVER))) {
-                session.onPlannedClose(closeCode == CloseCodes.SURPLUS);
+            if (session != null && closeCode == CloseCodes.GOING_AWAY) {
+                session.onGoingAway();
+            } else if (session != null && closeCode == CloseCodes.SURPLUS && moveSentAt != Simulator.NEVER) {
+                session.onPlannedClose(true);
             } else if (session != null) {
                 session.onClosed(closeCode == CloseCodes.NORMAL);
             }

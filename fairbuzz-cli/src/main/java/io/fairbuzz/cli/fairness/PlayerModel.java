@@ -9,8 +9,8 @@ import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
 import io.fairbuzz.loadtest.link.PlayerLink;
 import io.fairbuzz.loadtest.workload.Draws;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +28,10 @@ final class PlayerModel implements PlayerConnection {
         long inputAt = NEVER;
         long arrivalAt = NEVER;
         long reactionMicros;
+        /** Delivers the answer or pass. Null before the input. */
+        @Nullable
+        LongConsumer submission;
+
         /** False for a pass, a false start or a vanished player. */
         boolean rankable;
 
@@ -51,15 +55,18 @@ final class PlayerModel implements PlayerConnection {
     }
 
     final String id;
-    /** One for each question. */
-    final List<Response> responses = new ArrayList<>();
+    /** By question. */
+    final Map<Integer, Response> responses = new HashMap<>();
+
+    private static final int HANDSHAKE_ROUND_TRIP_COUNT = 3;
 
     private final EventQueue events;
     private final VirtualNode node;
     private final Draws draws;
     private final long playerKey;
     private final PlayerLink link;
-    private final PlayerSession session;
+    private final String roomId;
+    private PlayerSession session;
     private long uplinkDueAt = -NEVER;
     private long downlinkDueAt = -NEVER;
     private long lastRttMicros;
@@ -74,6 +81,7 @@ final class PlayerModel implements PlayerConnection {
         this.draws = draws;
         this.playerKey = playerKey;
         this.link = new PlayerLink(draws, playerKey);
+        this.roomId = roomId;
         this.session = node.gateway.joinPlayer(this, roomId, id, id);
         node.requestTick();
     }
@@ -93,10 +101,19 @@ final class PlayerModel implements PlayerConnection {
 
     @Override
     public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
+        Response earlier = responses.get(prompt.question());
+        if (earlier != null) {
+            sendDownlink(() -> {
+                if (earlier.submission != null) {
+                    sendUplink(earlier.submission);
+                }
+            });
+            return;
+        }
         Draws.RoundDraw draw = draws.drawRound(playerKey, prompt.question());
         Response response =
                 new Response(events.getTimeMicros(), prompt.answerWindowMicros(), lastRttMicros, maxRttMicros);
-        responses.add(response);
+        responses.put(prompt.question(), response);
         boolean passes = draw.noAnswer() || draw.reactionMicros() > prompt.answerWindowMicros();
         response.reactionMicros = passes ? prompt.answerWindowMicros() : draw.reactionMicros();
         sendDownlink(() -> {
@@ -113,7 +130,10 @@ final class PlayerModel implements PlayerConnection {
 
     @Override
     public void sendRuling(SharedRuling ruling, PlayerOutcome outcome) {
-        Response response = responses.getLast();
+        Response response = responses.get(ruling.summary().question());
+        if (response == null || response.ruling != null) {
+            return;
+        }
         response.ruling = ruling;
         response.ranked = outcome.rank() > 0;
         response.rulingSentAt = events.getTimeMicros();
@@ -133,7 +153,19 @@ final class PlayerModel implements PlayerConnection {
     public void sendRefusal(int question, RefusalReason reason) {}
 
     @Override
-    public void close(DisconnectReason reason) {}
+    public void close(DisconnectReason reason) {
+        reconnectAfter(HANDSHAKE_ROUND_TRIP_COUNT);
+    }
+
+    private void reconnectAfter(int roundTripCount) {
+        sendDownlink(() -> sendUplink(_ -> {
+            if (roundTripCount > 0) {
+                reconnectAfter(roundTripCount - 1);
+            } else {
+                session = node.gateway.joinPlayer(this, roomId, id, id);
+            }
+        }));
+    }
 
     /** Returns whether the link has handoffs or follows a trace. */
     boolean isMobile() {
@@ -146,13 +178,14 @@ final class PlayerModel implements PlayerConnection {
     }
 
     private void sendResponse(SharedPrompt prompt, Response response, boolean passes) {
-        sendUplink(now -> {
+        response.submission = now -> {
             if (passes) {
                 session.onPass(prompt.question(), now, now);
             } else {
                 session.onAnswer(prompt.question(), prompt.stamp(), response.reactionMicros, null, now, now);
             }
-        });
+        };
+        sendUplink(response.submission);
         response.inputAt = events.getTimeMicros();
         response.arrivalAt = uplinkDueAt;
         response.rankable = !passes

@@ -57,8 +57,9 @@ final class RoomModel {
         for (int index = 0; index < draws.workload().roundCount(); index++) {
             Map<PlayerModel, Response> responses = new LinkedHashMap<>();
             for (PlayerModel player : players) {
-                if (index < player.responses.size()) {
-                    responses.put(player, player.responses.get(index));
+                Response response = player.responses.get(index + 1);
+                if (response != null) {
+                    responses.put(player, response);
                 }
             }
             if (!responses.isEmpty()) {

@@ -105,12 +105,18 @@ final class PromptDelivery {
     /** Records the text or control pong of {@code pingId}. */
     void recordPong(long pingId, long arrivedLatest) {
         if (pingId > precedingPingId) {
+            if (acknowledgedAt == Timeouts.NEVER && prober.clock.wasSilentSince(sentEarliest)) {
+                // A stall may have held the prompt together with this ping, so the pong follows no answer.
+                windowStartedAt = arrivedLatest;
+                cutoffPingId = 0;
+            }
             acknowledgedAt = Math.min(acknowledgedAt, arrivedLatest);
         }
     }
 
+    /** A connection that has been silent since the prompt has disproved its prediction, and a resumed one has none. */
     void raiseAllowance(long now, RoomSettings settings) {
-        long micros = kind == Kind.RESUMED
+        long micros = kind == Kind.RESUMED || prober.clock.wasSilentSince(sentEarliest)
                 ? settings.maxLinkDelayMicros()
                 : prober.estimator.getAllowanceMicros(now, settings);
         allowanceMicros = Math.max(allowanceMicros, micros);

@@ -6,7 +6,7 @@ public enum DisconnectReason {
     UNKNOWN_ROOM,
     /** This gateway cannot reach the room's primary (4002). */
     PRIMARY_UNREACHABLE,
-    /** The client has been silent for minutes, or is away while this node hears no client (4002). */
+    /** The page has been silent for minutes, or the whole connection for seconds (4002). */
     IDLE_TIMEOUT,
     /** A newer session holds the seat (4003). */
     SESSION_REPLACED,

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
  *
  * <ul>
  *   <li>The reconnect budget follows the latest ordinary deadline. A fault of the player's gateway starts it again.
- *   <li>A player who has ended their session is awaited only until their ordinary deadline.
+ *   <li>A player who has ended their session is awaited only until their ordinary deadline. One who may have been
+ *       cut off instead is also awaited for as long as a new join takes.
  * </ul>
  */
 final class WaitLimits {
@@ -50,7 +51,11 @@ final class WaitLimits {
         long remainingMicros = getRemainingBudgetMicros(Math.max(startedAt, player.findLastGatewayFault()), now);
         if (reloadAllowanceMicros != Timeouts.NEVER) {
             long elapsedMicros = roster.monitor.joinClock.getElapsedMicros(startedAt, now);
-            remainingMicros = Math.min(remainingMicros, cutoffMicros + reloadAllowanceMicros - elapsedMicros);
+            remainingMicros = Math.min(
+                    remainingMicros,
+                    Math.max(
+                            cutoffMicros + reloadAllowanceMicros - elapsedMicros,
+                            player.presence.getRemainingMinWaitMicros(now)));
         }
         if (remainingMicros > 0) {
             limitedPlayers.add(player);

@@ -148,6 +148,22 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** Like {@link ReportPlannedClose}, for a close that a proxy may have sent instead of the client. Needs protocol version 4. */
+    record ReportAmbiguousClose(int handle, long allowanceMicros) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(55).writeNumber(handle).writeNumber(allowanceMicros);
+        }
+    }
+
+    /** Precedes the {@link Detach} of a silent connection, whose client may need {@code waitMicros} more to join again. Needs protocol version 4. */
+    record ReportTimeout(int handle, long waitMicros) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(56).writeNumber(handle).writeNumber(waitMicros);
+        }
+    }
+
     /** Answers a {@link PrimaryMessage.Media}, so it needs no check of the protocol version. */
     record ReportMediaLoaded(int handle, int revision) implements GatewayMessage {
         @Override
@@ -197,6 +213,8 @@ public sealed interface GatewayMessage extends Encodable {
             case 30 -> SubmitAnswer.read(reader, true);
             case 45 -> new ReportRoundTrip(reader.readInt(), reader.readLong());
             case 46 -> new ReportQuestionAge(reader.readInt(), reader.readInt(), reader.readLong(), reader.readLong());
+            case 55 -> new ReportAmbiguousClose(reader.readInt(), reader.readLong());
+            case 56 -> new ReportTimeout(reader.readInt(), reader.readLong());
             case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());
             default -> throw reader.createTagError(GatewayMessage.class);
         };

@@ -66,15 +66,14 @@ class ReloadTest {
     }
 
     @Test
-    void playerWhoVanishesAfterAMoveGetsNoReconnectAllowance() {
-        var moved = shard.joinPlayer(shard.gatewayB, "player");
+    void completedMoveStartsNoReconnectAllowance() {
+        shard.joinPlayer(shard.gatewayB, "player").scriptDelayMillis = 600_000;
         shard.advanceMillis(100);
         page.session.onPlannedClose(true);
-        moved.silent = true;
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
         other.sendAnswer(300);
-        shard.advanceMillis(1400);
+        shard.advanceMillis(3400);
         assertThat(other.ruling).isNotNull();
     }
 
