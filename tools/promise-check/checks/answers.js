@@ -1,5 +1,5 @@
 // P3 and P4: each answer has one explicit, justified outcome.
-import { getFrames, getStampedAnswers, getVerdicts, isExcluded } from './model.js';
+import { getFrames, getStampedAnswers, getVerdicts, isExcluded, hasRanking } from './model.js';
 
 /** @import {Json} from '../history.js' */
 /** @import {Check, Model, Participation} from './model.js' */
@@ -94,8 +94,8 @@ export const ANSWER_CHECKS = [
     run(model, expect) {
       for (const participation of model.participations) {
         for (const { frame } of getFrames(participation, 'receipt')) {
-          const { cutoff_us, close_reason } = participation.round.ruling;
-          const expected = frame.reaction_us <= cutoff_us && close_reason !== 'voided' ? frame.reaction_us : undefined;
+          const { ruling } = participation.round;
+          const expected = frame.reaction_us <= ruling.cutoff_us && hasRanking(ruling) ? frame.reaction_us : undefined;
           expect(
             participation.entry?.reaction_us === expected,
             () => `${participation.name}: receipt for ${frame.reaction_us} us`,

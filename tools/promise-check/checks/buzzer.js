@@ -1,6 +1,6 @@
 // B1 and B2: a buzzer question collects a real runner-up, and its `cutoff` frames help no script.
 import { expectPlannedAnswers } from './fairness.js';
-import { getRoundFrames, getStampedAnswers, getVerdicts, MAX_COLLECTION_MS } from './model.js';
+import { getRoundFrames, getStampedAnswers, getVerdicts, hasRanking, MAX_COLLECTION_MS } from './model.js';
 
 /** @import {Check, Round} from './model.js' */
 
@@ -23,7 +23,7 @@ function computeMinCollectionLimitUs(round) {
 
 /** @param {Round} round */
 function isBuzzerRound({ body, ruling }) {
-  return body.close_after && ruling.close_reason !== 'voided';
+  return body.close_after && hasRanking(ruling);
 }
 
 /** @type {Check[]} */

@@ -17,7 +17,9 @@ function getFaultClass(model, round) {
 /** Returns whether the ruling reports the wall-time limit, and may do so. @param {Round} round */
 function reachedTimeLimit({ ruling, requestedAt, rulingSeenAt }) {
   return (
-    ruling.close_reason === 'time_limit' && !ruling.winner_verified && rulingSeenAt - requestedAt >= MIN_TIME_LIMIT_MS
+    ruling.close_reason === 'time_limit' &&
+    ruling.ranking.length === 0 &&
+    rulingSeenAt - requestedAt >= MIN_TIME_LIMIT_MS
   );
 }
 

@@ -21,6 +21,11 @@ const DEFAULT_ROOM_SETTINGS = { min_allowance_ms: 1000, max_link_delay_ms: 3000 
 
 export const RECONNECT_ALLOWANCE_MS = 8200;
 
+/** Returns whether `ruling` ranks its accepted answers. @param {Json} ruling */
+export function hasRanking({ close_reason }) {
+  return close_reason !== 'voided' && close_reason !== 'time_limit';
+}
+
 /** As docs/guarantees.md states it. @param {{min_allowance_ms: number}} roomSettings */
 export function getReconnectAllowanceMs({ min_allowance_ms }) {
   return Math.min(RECONNECT_ALLOWANCE_MS + 4 * Math.max(0, min_allowance_ms - 1000), 12_200);

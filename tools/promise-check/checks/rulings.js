@@ -2,7 +2,7 @@
 import { createHash } from 'node:crypto';
 import { isDeepStrictEqual } from 'node:util';
 import { isRetryable } from '../host.js';
-import { getFrames, getStampedAnswers } from './model.js';
+import { getFrames, getStampedAnswers, hasRanking } from './model.js';
 
 /** @import {Json} from '../history.js' */
 /** @import {Check, Round} from './model.js' */
@@ -48,6 +48,7 @@ export function getSortKey({ roomId, question }, entry) {
 
 /** Returns the accepted answers with a qualifying choice, in order, also those past the cutoff. @param {Round} round @returns {Json[]} */
 export function getContenders(round) {
+  if (round.ruling.close_reason === 'time_limit') return [];
   const unranked = [...round.participations.values()].flatMap((participation) => {
     const receipt = getFrames(participation, 'receipt')[0]?.frame;
     const own = getFrames(participation, 'ruling')[0]?.frame.you;
@@ -194,7 +195,7 @@ export const RULING_CHECKS = [
     subject: 'cutoffs followed from the window or close_after, bounded the ranking and were never announced too low',
     run(model, expect) {
       for (const round of model.ruledRounds) {
-        if (round.ruling.close_reason === 'voided') continue;
+        if (!hasRanking(round.ruling)) continue;
         const { cutoff_us, ranking } = round.ruling;
         // An answer that raced its player's disqualification may or may not lower the cutoff.
         const expected = computeCutoffUs(

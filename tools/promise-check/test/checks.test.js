@@ -228,7 +228,7 @@ test('a stall of the checker explains a lost answer only if its measured delay e
 test('the time limit explains a lost answer only after 60 s', () => {
   for (const [durationMs, expected] of Object.entries({ 50_000: 'FAIL', 60_000: 'UNTESTED' })) {
     const events = createHistory();
-    Object.assign(findRuling(events, 3), { close_reason: 'time_limit', winner_verified: false }).ranking.shift();
+    Object.assign(findRuling(events, 3), { close_reason: 'time_limit', winner_verified: false, ranking: [] });
     delayEvents(events, 3900, Number(durationMs));
     assert.equal(getVerdict(events, 'P5 failures_lose_no_answer'), expected);
   }

@@ -26,6 +26,7 @@ export function describeMissingRank({ player_id: playerId, status, reason = '', 
   if (!evidence.eligible) return describeRefusal('not_eligible');
   if (status === 'unranked') {
     if (isVoided) return 'Answered before the question was voided';
+    if (evidence.close?.reason === 'time_limit') return 'Not ranked, because other answers may be missing';
     return playerId === state.outcome?.winner
       ? 'Next fastest after a disqualification'
       : 'Too far behind a faster answer to be ranked';

@@ -113,6 +113,9 @@ function describeOwnResult(result, round, playerId) {
   const detail = `You reacted in ${formatDuration(you.reaction_us ?? 0)}.`;
   if (winner === playerId) return { title: 'You won!', detail, severity: 'success' };
   if (you.correct === false) return { title: 'Wrong answer', detail, severity: 'failure' };
+  if (you.status === 'unranked' && result.close_reason === 'time_limit') {
+    return { title: 'Not ranked, because other answers may be missing', detail };
+  }
   if (you.status === 'unranked') return { title: PASS_NOTICES.cutoff.title, detail };
   return { title: you.correct ? 'Correct, but not first' : `Rank ${you.rank} of ${result.ranked_count}`, detail };
 }

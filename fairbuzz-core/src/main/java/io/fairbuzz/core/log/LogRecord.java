@@ -121,6 +121,9 @@ public sealed interface LogRecord extends Encodable {
             implements LogRecord {
         @Override
         public int getProtocolVersion() {
+            if (format == Ranking.INCOMPLETE_FORMAT) {
+                return NodeProtocol.VERSION_4;
+            }
             return evidence.hasCollectionLimit() ? NodeProtocol.VERSION_3 : NodeProtocol.VERSION_2;
         }
 
@@ -137,7 +140,12 @@ public sealed interface LogRecord extends Encodable {
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(format == 1 ? 8 : 12)
+            int tag = switch (format) {
+                case 1 -> 8;
+                case Ranking.INCOMPLETE_FORMAT -> 85;
+                default -> 12;
+            };
+            writer.writeByte(tag)
                     .writeString(roomId)
                     .writeNumber(question)
                     .writeNumber(answerCount)
@@ -385,6 +393,7 @@ public sealed interface LogRecord extends Encodable {
                 new MarkPromptWithheld(
                         reader.readString(), reader.readInt(), reader.readString(), reader.readBoolean());
             case 12 -> Ruling.read(reader, 2);
+            case 85 -> Ruling.read(reader, Ranking.INCOMPLETE_FORMAT);
             case 13 -> new MarkClock(reader.readLong(), reader.readLong());
             case 14 -> new MarkServedTime(reader.readString(), reader.readInt(), reader.readLong());
             case 20 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));

@@ -17,6 +17,9 @@ public final class Ranking implements QuestionResults {
     /** The version of the digest's input and of the flag rule for new rulings. */
     public static final int FORMAT = 2;
 
+    /** Like {@link #FORMAT}, but nobody is ranked, because a faster answer may be missing. Needs protocol version 4. */
+    public static final int INCOMPLETE_FORMAT = 3;
+
     private final Question question;
     private final AnswerBuffer answers;
     private final List<Participant> unanswered;

@@ -41,7 +41,7 @@ public final class RankingBuilder {
         this(roomId, question, Ranking.FORMAT, false);
     }
 
-    /** A {@code voided} question ranks nobody. */
+    /** A {@code voided} question, or one without all its answers, ranks nobody. */
     RankingBuilder(String roomId, Question question, int format, boolean voided) {
         this.roomId = roomId;
         this.question = question;
@@ -58,7 +58,11 @@ public final class RankingBuilder {
     /** Builds a ranking without steps. */
     public static Ranking computeRanking(
             String roomId, Question question, CloseEvidence.Reason closeReason, int format) {
-        return new RankingBuilder(roomId, question, format, closeReason == CloseEvidence.Reason.VOIDED)
+        return new RankingBuilder(
+                        roomId,
+                        question,
+                        format,
+                        closeReason == CloseEvidence.Reason.VOIDED || format == Ranking.INCOMPLETE_FORMAT)
                 .buildRanking(closeReason);
     }
 

@@ -30,7 +30,7 @@ public record CloseEvidence(
         DEADLINE,
         /** Every silent player had left or was away. */
         PLAYERS_AWAY,
-        /** The wall-time limit ended the wait for a player who may still have had an eligible answer. */
+        /** The wall-time limit ended the wait for a player who may still have had an eligible answer. From protocol version 4, nobody is ranked. */
         TIME_LIMIT,
         /** The host voided the open question. Nobody is ranked. */
         VOIDED

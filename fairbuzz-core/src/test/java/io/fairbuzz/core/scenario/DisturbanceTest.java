@@ -39,7 +39,7 @@ class DisturbanceTest {
     }
 
     @Test
-    void wallTimeLimitIsReportedAndLeavesTheWinnerUnverified() {
+    void wallTimeLimitIsReportedAndLeavesNoWinner() {
         openQuestionAndAnswer();
         fastest.session.onClosed(false);
         delayJoins(63_000);
@@ -47,7 +47,7 @@ class DisturbanceTest {
         delayJoins(400);
 
         assertThat(other.ruling.summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
-        assertThat(other.ruling.summary().winner()).isEqualTo("other");
+        assertThat(other.ruling.summary().winner()).isNull();
         assertThat(other.ruling.summary().winnerVerified()).isFalse();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.model.CloseEvidence;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The wall-time limit counts the time under all running primaries, and no other time. */
@@ -30,6 +31,19 @@ class WallTimeLimitTest {
         }
         assertThat(elapsedMillis).isBetween(63_600L, 73_000L);
         assertThat(other.ruling.summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, other", "4,"})
+    void limitNamesNoWinnerOnceEveryReplicaCanApplyThat(int protocolVersion, String expectedWinner) {
+        shard.protocolVersion = protocolVersion;
+        other.session.onClosed(false);
+        shard.advanceMillis(64_000);
+
+        var ruling = shard.getJudgedRuling(1);
+        assertThat(ruling.header().summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
+        assertThat(ruling.outcome().getWinnerId()).isEqualTo(expectedWinner);
+        assertThat(shard.getAnswer(1, "other").outcome().rank()).isEqualTo(expectedWinner == null ? 0 : 1);
     }
 
     @Test

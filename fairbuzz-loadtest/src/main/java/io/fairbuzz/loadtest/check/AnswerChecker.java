@@ -61,7 +61,9 @@ final class AnswerChecker {
         boolean rankedAsAccepted =
                 entry != null && entry.reactionUs() == acceptedMicros && Objects.equals(entry.choice(), record.choice);
         boolean unranked = entry == null && (record.status == null || record.status.equals("unranked"));
-        if (record.hasReceipt() && !(acceptedMicros <= ruling.cutoffUs() ? rankedAsAccepted : unranked)) {
+        boolean rankable = acceptedMicros <= ruling.cutoffUs()
+                && !(round.question().reportsWallTimeLimit() && ruling.ranking().isEmpty());
+        if (record.hasReceipt() && !(rankable ? rankedAsAccepted : unranked)) {
             addViolation(round, Violation.RECEIPT_NOT_HONORED, "ranked as " + entry);
         } else if (!wasSent || (entry != null && !rankedAsAccepted)) {
             addViolation(

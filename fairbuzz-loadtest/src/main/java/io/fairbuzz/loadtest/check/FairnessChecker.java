@@ -7,7 +7,7 @@ import io.fairbuzz.protocol.host.RankingEntry;
 import java.util.List;
 
 /**
- * Checks that no eligible answer is lost and that no understated time wins unnoticed. The only exemption is a ruling that reports the wall-time limit.
+ * Checks that no eligible answer is lost and that no understated time wins unnoticed. The only exemption is a ruling that reports the wall-time limit, which has no winner.
  */
 final class FairnessChecker {
     private static final String DELAY_FLAG = "unexplained_delay";

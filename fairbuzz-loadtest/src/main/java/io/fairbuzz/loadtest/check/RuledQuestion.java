@@ -74,7 +74,7 @@ record RuledQuestion(
     }
 
     List<Contender> listContenders() {
-        return Contender.listContenders(room, ruling, rules);
+        return reportsWallTimeLimit() ? List.of() : Contender.listContenders(room, ruling, rules);
     }
 
     boolean isWinnerVerified() {

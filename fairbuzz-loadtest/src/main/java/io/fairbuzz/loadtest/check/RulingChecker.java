@@ -49,6 +49,13 @@ final class RulingChecker {
                     "winner=%s ranked_count=%d, expected %s and %d"
                             .formatted(ruling.winner(), ruling.rankedCount(), expectedWinner, ranking.size()));
         }
+        if (question.reportsWallTimeLimit()) {
+            if (!ranking.isEmpty()) {
+                violations.accept(
+                        Violation.WRONG_ORDER, "close_reason is time_limit, but ranked_count=" + ranking.size());
+            }
+            return;
+        }
         // An answer that raced its player's disqualification may or may not lower the cutoff.
         long expectedCutoffMicros =
                 computeCutoffMicros(rules, qualifying, playerId -> answeredAfterDisqualification(question, playerId));

@@ -108,8 +108,7 @@ class HistoryCheckerTest {
                     room.publishRuling("a", "c");
                     room.publishOutcome("c");
                 }),
-                new Defect(Violation.WRONGLY_VERIFIED_WINNER, "at the wall-time limit", room -> {
-                    room.winnerVerified = true;
+                new Defect(Violation.WRONG_ORDER, "a winner at the wall-time limit", room -> {
                     room.closeReason = "time_limit";
                     room.question.sentAt = START_AT - 60_000_000;
                     room.publishRuling("a", "b", "c");
@@ -289,7 +288,7 @@ class HistoryCheckerTest {
         fixture.getPlayer("a").rounds.clear();
         fixture.closeReason = closeReason;
         fixture.question.sentAt = START_AT - 60_000_000;
-        fixture.publishRuling("b", "c");
+        fixture.publishRuling(closeReason.equals("time_limit") ? new String[0] : new String[] {"b", "c"});
 
         Findings findings = checkHistory("");
 

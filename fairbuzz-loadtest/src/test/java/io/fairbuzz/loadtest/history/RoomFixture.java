@@ -104,16 +104,18 @@ public final class RoomFixture {
             ranking.add(new RankingEntry(ranking.size() + 1, playerId, reactionMicros, null, null, flags));
             top.add(new ServerMessage.TopEntry(ranking.size(), playerId, reactionMicros));
         }
+        String winner = playerIds.length == 0 ? null : playerIds[0];
         question.ruling = new Ruling(
-                "room", 1, cutoffMicros, playerIds[0], ranking.size(), "digest", winnerVerified, closeReason, ranking);
+                "room", 1, cutoffMicros, winner, ranking.size(), "digest", winnerVerified, closeReason, ranking);
         for (PlayerRecord player : room.players) {
             RoundRecord record = player.getOrCreateRound(1);
             int rank = List.of(playerIds).indexOf(player.playerId) + 1;
+            String otherStatus = winner == null && record.hasReceipt() ? "unranked" : "no_answer";
             ServerMessage.Outcome outcome =
-                    new ServerMessage.Outcome(rank > 0 ? "ranked" : "no_answer", rank, record.reportedUs, null);
+                    new ServerMessage.Outcome(rank > 0 ? "ranked" : otherStatus, rank, record.reportedUs, null);
             record.status = null;
             record.recordRuling(
-                    new ServerMessage.Ruling(1, "digest", playerIds[0], top.size(), top, outcome),
+                    new ServerMessage.Ruling(1, "digest", winner, top.size(), top, outcome),
                     START_AT + 1_112_000,
                     record.promptDelayUs);
             record.rulingDeliveredAt = record.rulingReadAt + record.rulingDelayUs;
