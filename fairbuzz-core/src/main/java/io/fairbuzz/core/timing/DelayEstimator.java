@@ -7,7 +7,8 @@ import io.fairbuzz.core.model.RoomSettings;
  * round trip counts many times over, because links that spike also stall for seconds (journal/deadline-policy.md).
  *
  * <p>A sample is an interval, which a server pause widens. The peak takes its lower bound and the base its upper bound,
- * so a pause of any length cannot raise the prediction.
+ * so a pause of any length cannot raise the prediction. The caller keeps the interval narrow with the kernel's arrival
+ * time, so that a pause hides no spike either.
  */
 public final class DelayEstimator {
     private static final double PEAK_HALF_LIFE_MICROS = 6_000_000;

@@ -5,12 +5,12 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.function.LongSupplier;
 
-/** Converts kernel receive timestamps, which are wall time, to upper bounds in monotonic time. Not thread-safe. */
+/** Converts kernel receive timestamps, which are wall time, to bounds in monotonic time. Not thread-safe. */
 final class WallClockConverter {
     /** The precision of {@link #offsetMicros}. */
     private static final long PRECISION_MICROS = 100;
 
-    /** A smaller step of the wall clock may go undetected, so every result is this much later. */
+    /** A smaller step of the wall clock may go undetected, so every bound is this much wider. */
     static final long MARGIN_MICROS = 1_000 + 2 * PRECISION_MICROS;
 
     private final InstantSource wallClock;
@@ -56,6 +56,17 @@ final class WallClockConverter {
         }
         long arrivalMicros = timestampMicros - minOffsetMicros + MARGIN_MICROS;
         return arrivalMicros < earliestMicros ? nowMicros : Math.min(arrivalMicros, nowMicros);
+    }
+
+    /**
+     * Returns a monotonic time before which the segment with {@code timestampMicros} had not arrived. Call after {@link
+     * #computeLatestArrival}, which detects steps, with its {@code earliestMicros} and its result.
+     */
+    long computeEarliestArrival(long timestampMicros, long earliestMicros, long latestMicros) {
+        long arrivalMicros = timestampMicros - offsetMicros - MARGIN_MICROS;
+        return earliestMicros > lastStepAtMicros && arrivalMicros <= latestMicros
+                ? Math.max(earliestMicros, arrivalMicros)
+                : earliestMicros;
     }
 
     /** A pause lowers a reading, and a low offset only makes results later. */

@@ -54,7 +54,7 @@ class SocketTimingTest extends SocketServerFixture {
 
         assertThat(arrivalCountAtExpiry.get()).isEqualTo(playerCount + backlogFrameCount);
         assertThat(arrivals)
-                .allMatch(arrival -> arrival.earliestMicros() <= pauseStartMicros.join()
+                .allMatch(arrival -> arrival.earliestMicros() <= (useEpoll ? pauseEndMicros : pauseStartMicros).join()
                         && arrival.latestMicros()
                                 >= (useEpoll
                                         ? sentMicros[((ClientMessage.Pass) arrival.message()).question()]
@@ -62,7 +62,7 @@ class SocketTimingTest extends SocketServerFixture {
     }
 
     @Test
-    void latestArrivalIsTheKernelsTimeOfTheLastSegment() throws Exception {
+    void arrivalIsTheKernelsTimeOfTheLastSegment() throws Exception {
         RawWebSocket client = joinPlayer();
         Thread.sleep(100); // The kernel enables timestamps asynchronously.
         byte[] frame = RawWebSocket.encodeMessage(new ClientMessage.Pass(1));
@@ -78,12 +78,29 @@ class SocketTimingTest extends SocketServerFixture {
                 })
                 .get();
 
-        long latestMicros = arrivals.take().latestMicros();
+        var arrival = arrivals.take();
+        long latestMicros = arrival.latestMicros();
         if (useEpoll) {
+            assertThat(arrival.earliestMicros()).isBetween(pause.sendStartMicros() - 2_000, pause.sendEndMicros());
             assertThat(latestMicros).isBetween(pause.sendStartMicros(), pause.sendEndMicros() + 2_000);
         } else {
             assertThat(latestMicros).isBetween(pause.endMicros(), GatewayEventLoop.getNowMicros());
         }
+    }
+
+    @Test
+    void earlierFrameOfOneReadKeepsItsLowerBound() throws Exception {
+        RawWebSocket client = joinPlayer();
+        long firstSentMicros = loop.submit(() -> {
+                    client.sendMessage(new ClientMessage.Pass(1));
+                    long sentMicros = GatewayEventLoop.getNowMicros();
+                    Thread.sleep(20);
+                    client.sendMessage(new ClientMessage.Pass(2));
+                    return sentMicros;
+                })
+                .get();
+
+        assertThat(arrivals.take().earliestMicros()).isLessThanOrEqualTo(firstSentMicros);
     }
 
     @Test

@@ -26,6 +26,19 @@ class WallClockConverterTest {
         assertThat(measureError(0, 0, 30)).isEqualTo(30);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, -20_000, 20_000})
+    void lowerBoundUsesTheTimestampUnlessTheClockHasStepped(long stepMicros) {
+        long earliestMicros = ++nowMicros;
+        long timestampMicros = earliestMicros + 50_000 + offsetMicros;
+        nowMicros += 200_000;
+        offsetMicros += stepMicros;
+        long latestMicros = converter.computeLatestArrival(timestampMicros, earliestMicros);
+
+        assertThat(converter.computeEarliestArrival(timestampMicros, earliestMicros, latestMicros) - earliestMicros)
+                .isEqualTo(stepMicros == 0 ? 50_000 - MARGIN_MICROS : 0);
+    }
+
     @Test
     void pauseBetweenClockReadingsIsNoStep() {
         pauseMicros = 300_000;
