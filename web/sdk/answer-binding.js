@@ -35,7 +35,6 @@ export function bindElement(element, keys, beginPress) {
   checkKeys(keys);
   const controller = new AbortController();
   const options = { signal: controller.signal };
-  const { ownerDocument } = element;
   /** @type {GlobalEventHandlers} */
   const target = element;
   const isEnabled = () => element.getClientRects().length > 0 && !element.matches(':disabled, [aria-disabled="true"]');
@@ -50,7 +49,7 @@ export function bindElement(element, keys, beginPress) {
     if (event.button !== 0 || event.ctrlKey || !isEnabled() || isRepeatedPress(event)) return;
     const canScroll = event.pointerType !== 'mouse' && allowsScroll();
     const hasScrolled = () => event.timeStamp - scrollTimeStamp < SCROLL_SETTLE_MS;
-    if (canScroll) trackTouch(ownerDocument, event, beginPress, hasScrolled);
+    if (canScroll) trackTouch(element.ownerDocument, event, beginPress, hasScrolled);
     else beginPress(getInputTimeMs(event))?.commit();
   }
 
@@ -78,17 +77,47 @@ export function bindElement(element, keys, beginPress) {
     if ((event.detail === 0 || event.pointerType === '') && isEnabled()) beginPress(getInputTimeMs(event))?.commit();
   }
 
+  /** @param {Event} event */
+  function recordScroll(event) {
+    scrollTimeStamp = event.timeStamp;
+  }
+
+  /** An element can be bound before its insertion, or move later. Adding a listener again has no effect. */
+  function observeAncestors() {
+    // The document of a template's content has no window, and gets no input.
+    const ownerDocument = element.ownerDocument.defaultView ? element.ownerDocument : document;
+    watchPresses(ownerDocument);
+    ownerDocument.addEventListener('keydown', handleKey, options);
+    ownerDocument.addEventListener('keyup', handleKey, options);
+    ownerDocument.addEventListener('pointerdown', observeAncestors, { ...options, capture: true });
+    for (const ancestor of listScrollAncestors(element)) ancestor.addEventListener('scroll', recordScroll, options);
+  }
+
   target.addEventListener('pointerdown', handlePointerDown, options);
   target.addEventListener('touchstart', handleTouchStart, { ...options, passive: true });
-  // A scroll event does not leave its shadow tree.
-  for (const root of [ownerDocument, element.getRootNode()]) {
-    root.addEventListener('scroll', (event) => (scrollTimeStamp = event.timeStamp), { ...options, capture: true });
-  }
-  watchPresses(ownerDocument);
   target.addEventListener('click', handleClick, options);
-  ownerDocument.addEventListener('keydown', handleKey, options);
-  ownerDocument.addEventListener('keyup', handleKey, options);
+  target.addEventListener('pointerover', observeAncestors, options);
+  target.addEventListener('focus', observeAncestors, options);
+  observeAncestors();
+  requestAnimationFrame(observeAncestors);
   return () => controller.abort();
+}
+
+/**
+ * Lists everything whose scrolling moves `element`, across slots, shadow roots and same-origin frames.
+ * @param {Element} element
+ * @returns {Generator<EventTarget>}
+ */
+function* listScrollAncestors(element) {
+  for (let node = /** @type {any} */ (element); node;) {
+    yield node;
+    const { defaultView: view } = node;
+    if (view?.visualViewport) yield view.visualViewport;
+    node =
+      node.assignedSlot ??
+      node.parentNode ??
+      (node.nodeType === Node.DOCUMENT_FRAGMENT_NODE ? node.host : view?.frameElement);
+  }
 }
 
 /**
@@ -113,7 +142,7 @@ function isAnswerKey(event, element, keys) {
  * @param {Document} ownerDocument
  * @param {PointerEvent} start
  * @param {BeginPress} beginPress
- * @param {() => boolean} hasScrolled Whether anything scrolled during the touch or just before it.
+ * @param {() => boolean} hasScrolled Whether an ancestor scrolled during the touch or just before it.
  */
 function trackTouch(ownerDocument, start, beginPress, hasScrolled) {
   const press = beginPress(getInputTimeMs(start));

@@ -21,7 +21,7 @@ export class MediaLoader {
   #announcedUrls = [];
   /** @type {string[]} The file of the latest prompt, which need not be announced. */
   #promptUrls = [];
-  /** @type {string[]} Loaded files that left the list since the last request. A list can overtake an earlier prompt. */
+  /** @type {string[]} Loaded or loading files that left the list since the last request. A list can overtake an earlier prompt. */
   #retainedUrls = [];
   #reportStatus;
 
@@ -32,9 +32,7 @@ export class MediaLoader {
 
   /** @param {string[]} urls */
   setAnnouncedUrls(urls) {
-    this.#retainedUrls = [...this.#announcedUrls, ...this.#retainedUrls]
-      .filter((url) => !urls.includes(url) && this.#downloads.get(url)?.state === 'loaded')
-      .slice(0, MAX_RETAINED_FILE_COUNT);
+    this.#retainedUrls = [...this.#announcedUrls, ...this.#retainedUrls].filter((url) => !urls.includes(url));
     this.#announcedUrls = [...urls];
     this.#handleChange();
   }
@@ -65,9 +63,12 @@ export class MediaLoader {
   }
 
   #updateDownloads() {
-    const urls = [...this.#promptUrls, ...this.#announcedUrls];
+    this.#retainedUrls = this.#retainedUrls
+      .filter((url) => ['loaded', 'loading'].includes(this.#downloads.get(url)?.state ?? ''))
+      .slice(0, MAX_RETAINED_FILE_COUNT);
+    const urls = [...this.#promptUrls, ...this.#announcedUrls, ...this.#retainedUrls];
     for (const [url, download] of this.#downloads) {
-      if (urls.includes(url) || this.#retainedUrls.includes(url)) continue;
+      if (urls.includes(url)) continue;
       download.cancel();
       this.#downloads.delete(url);
     }

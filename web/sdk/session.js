@@ -55,6 +55,8 @@ export class Session {
   /** @type {RoundSummary | undefined} */
   summary;
   #lastRuledQuestion = 0;
+  /** The earliest question whose ruling concerns this session, or 0 before any prompt or ruling. */
+  #firstQuestion = 0;
   /** @type {Map<number, number>} The highest `judgement_count` of each judged question. */
   #judgementCounts = new Map();
   /** @type {Set<string>} Never pruned, because a stalled connection can deliver frames of any age. */
@@ -143,6 +145,9 @@ export class Session {
         this.#handleDecision(message);
         break;
       case 'ruling':
+        this.#firstQuestion ||= message.question;
+        // A later connection replays rulings from before the session, which would follow their own judgements.
+        if (message.question < this.#firstQuestion) break;
         this.#media.endQuestion(message.question);
         this.#lastRuledQuestion = Math.max(this.#lastRuledQuestion, message.question);
         this.#handleDecision(message);
@@ -183,6 +188,7 @@ export class Session {
   /** @param {Messages.Prompt} prompt */
   #handlePrompt(prompt) {
     const { question } = prompt;
+    this.#firstQuestion ||= Math.max(1, question - 1);
     if (question <= Math.max(this.#lastRuledQuestion, this.round?.question ?? 0)) {
       const submission = this.#findRound(question)?.submission;
       if (submission) this.#pool.send(submission.type === 'pass' ? { type: 'pass', question } : submission);

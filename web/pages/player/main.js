@@ -74,6 +74,7 @@ function addListeners(player) {
   player.on('state', (state) => {
     // An ended session gets no further judgements. Only a closed room's outcomes are final.
     if (describeConnection(state).detail && player.closeReason !== 'room_closed') corrections.clearRows();
+    if (player.closeReason === 'room_closed') replaceQuestion(0);
     showConnectionState(state, player.closeReason);
   });
   player.on('welcome', (welcome) => {

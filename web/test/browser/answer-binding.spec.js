@@ -10,6 +10,7 @@ const PAGE_HTML = `<!doctype html>
 <script type="module">
   import { joinRoom } from '/sdk/index.js';
   const player = joinRoom({ token: 'token', endpoints: ['ws://quiz.test/v1/play'] });
+  window.player = player;
   player.bindAnswer(document.querySelector('#buzzer'));
   player.bindAnswer(document.querySelector('#choice'), { choice: 'a', keys: ['a'] });
 </script>`;
@@ -144,3 +145,41 @@ test('a shortcut is ignored in a text field, and an assistive click answers', as
   await page.dispatchEvent('#choice', 'click');
   expect((await player.waitForFrame('answer')).choice).toBe('a');
 });
+
+for (const input of ['touch', 'key']) {
+  test(`a button that was bound inside a template accepts a ${input}`, async ({ page }) => {
+    const player = await openPlayer(page);
+    await page.evaluate(`{
+      const template = Object.assign(document.createElement('template'), { innerHTML: '<button>B</button>' });
+      const button = template.content.firstChild.cloneNode(true);
+      player.bindAnswer(button, { choice: 'b', keys: ['b'] });
+      document.querySelector('#choice').replaceWith(button);
+    }`);
+    await player.showPrompt();
+    if (input === 'key') await page.keyboard.press('b');
+    else await page.touchscreen.tap(100, CHOICE_Y);
+    expect(await player.waitForFrame('answer')).toMatchObject({ choice: 'b' });
+  });
+}
+
+for (const { scroller, isAncestor } of [
+  { scroller: 'visualViewport', isAncestor: true },
+  { scroller: 'slot.parentNode', isAncestor: true },
+  { scroller: "document.querySelector('input')", isAncestor: false },
+]) {
+  test(`a touch without a click ${isAncestor ? 'stops' : 'ignores'} a scroll of ${scroller}`, async ({ page }) => {
+    const player = await openPlayer(page);
+    await page.evaluate(`
+      var [host, button, slot] = ['div', 'button', 'slot'].map((name) => document.createElement(name));
+      host.attachShadow({ mode: 'open' }).appendChild(document.createElement('div')).append(slot);
+      player.bindAnswer(button, { choice: 'b' });
+      document.body.appendChild(host).append(button);`);
+    await player.showPrompt();
+    await page.evaluate(`
+      ${scroller}.dispatchEvent(new Event('scroll'));
+      for (const type of ['pointerdown', 'pointerup'])
+        button.dispatchEvent(new PointerEvent(type, { pointerType: 'touch', bubbles: true }));`);
+    if (isAncestor) await player.expectNoAnswer();
+    else expect(await player.waitForFrame('answer')).toMatchObject({ choice: 'b' });
+  });
+}

@@ -229,3 +229,16 @@ test('an unread result or judgement stays listed after the next prompt, until a 
   await room.callApi('DELETE', 'players/ada');
   await expect(corrections).toBeHidden();
 });
+
+test('an unread win stays listed after the room closes', async ({ room, page }) => {
+  const player = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('ada'));
+  await page.evaluate(() => void Object.defineProperty(document, 'hidden', { value: true }));
+  await room.openQuestion();
+  await expect.poll(() => player.sentMessages.some(({ type }) => type === 'displayed')).toBe(true);
+  await player.buzzer.click();
+  await expect(player.outcome).toContainText('You won!');
+  await room.callApi('POST', 'close');
+  await expect(player.outcome).toContainText('Quiz over');
+  await expect(page.locator('#corrections')).toContainText('Question 1: You won!');
+  await expect(page.locator('#corrections')).toBeVisible();
+});

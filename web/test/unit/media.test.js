@@ -111,10 +111,12 @@ test('downloads in order, retries a stall, and follows only newer lists', async 
   assert.deepEqual((await waitForEvent(player, 'preload')).pendingUrls, [SECOND_URL]);
   assert.deepEqual(socket.getSent('loaded'), []);
   socket.deliver({ type: 'media', revision: 3, urls: [FIRST_URL] });
-  assert.equal(requests[1].signal?.aborted, true);
   assert.equal(requests.length, 3);
   socket.deliver({ type: 'media', revision: 3, urls: [FIRST_URL] });
   assert.deepEqual(socket.getSent('loaded'), Array(2).fill({ type: 'loaded', revision: 3 }));
+  socket.deliverPrompt({ prompt: { sealed_media: { url: FIRST_URL, key: IMAGE.key } } });
+  assert.equal(requests[1].signal?.aborted, true);
+  await waitForEvent(player, 'media');
 });
 
 for (const [expectedError, body] of Object.entries({
@@ -151,6 +153,17 @@ test('keeps a preloaded file if the next list overtakes its prompt', async (cont
   socket.deliverPrompt({ prompt: { sealed_media: { url: FIRST_URL, key: IMAGE.key } } });
   assert.equal((await waitForEvent(player, 'media')).state, 'ready');
   assert.equal(requests.length, 2);
+});
+
+test('finishes a download first if the next list overtakes its prompt', async (context) => {
+  const { requests, player, socket } = joinPlayer(context);
+  socket.deliver({ type: 'media', revision: 1, urls: [FIRST_URL] });
+  socket.deliver({ type: 'media', revision: 2, urls: [SECOND_URL] });
+  socket.deliverPrompt({ prompt: { sealed_media: { url: FIRST_URL, key: IMAGE.key } } });
+  assert.equal(requests.length, 1);
+  assert.equal((await waitForEvent(player, 'media')).state, 'loading');
+  requests[0].respond(IMAGE.bytes);
+  assert.equal((await waitForEvent(player, 'media')).state, 'ready');
 });
 
 test('excludes the time for which the prompt and media listeners render', async (context) => {

@@ -133,3 +133,9 @@ test('emits no ruling again, however old its copy is', (context) => {
   socket.deliverRuling(1);
   assert.equal(events.ruling.length, 100);
 });
+
+test('emits no ruling from before the session after a later one, but a missed one of its own', (context) => {
+  const { socket, events } = new FakeBrowser(context).joinPlayer();
+  for (const question of [2, 4, 1, 3]) socket.deliverRuling(question);
+  assert.equal(events.ruling.map(({ question }) => question).join(), '2,4,3');
+});
