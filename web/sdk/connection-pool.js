@@ -315,7 +315,7 @@ export class ConnectionPool {
       this.#endpoints.moveToEnd(connection.endpoint);
     }
     this.#connections = this.#connections.filter((other) => other !== connection);
-    if (!connection.isOpen) this.#prober.recordFailure(connection.endpoint);
+    if (!connection.isOpen) this.#handleFailedHandshake(connection.endpoint);
     // Only its token can make a join too large.
     const isRefused = code === CLOSE_CODE_UNAUTHORIZED || (code === CLOSE_CODE_TOO_LARGE && !connection.isWelcomed);
     const isRemoval = REMOVAL_REASONS.includes(reason);
@@ -326,6 +326,16 @@ export class ConnectionPool {
     }
     if (code === CLOSE_CODE_REPLACED) this.stop('replaced');
     this.#handleLoss();
+  }
+
+  /** @param {string} endpoint */
+  #handleFailedHandshake(endpoint) {
+    this.#prober.recordFailure(endpoint);
+    // A browser starts the next queued handshake only now.
+    for (const other of this.#connections) {
+      if (other.endpoint === endpoint && !other.isOpen)
+        other.overdueAtMs = performance.now() + this.#getAttemptTimeoutMs();
+    }
   }
 
   #handleLoss() {

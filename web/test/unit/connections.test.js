@@ -256,3 +256,21 @@ test('redials when the network type changes, but not for a new bandwidth estimat
     [ENDPOINTS[0], ENDPOINTS[0]],
   );
 });
+
+test('an attempt that the browser queued behind a failed one gets a whole timeout', (context) => {
+  const browser = new FakeBrowser(context);
+  joinRoom({ token: 'token', endpoints: [ENDPOINTS[0]] });
+  browser.advanceTime(3600);
+  browser
+    .getLastSocket()
+    .acceptJoin({ endpoints: [ENDPOINTS[0]] })
+    .closeFromServer();
+  const failingSocket = browser.getLastSocket();
+  browser.advanceTime(100);
+  const queuedSocket = browser.getLastSocket();
+  assert.notEqual(queuedSocket, failingSocket);
+  browser.advanceTime(2600);
+  failingSocket.closeFromServer();
+  browser.advanceTime(3600);
+  assert.equal(queuedSocket.clientCloseCode, undefined);
+});
