@@ -183,6 +183,19 @@ paths:
           description: The announcement is durable in every room that failures does not name.
           content: {application/json: {schema: {$ref: "#/components/schemas/BulkMediaResponse"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/fencing-tokens:
+    post:
+      operationId: listFencingGroups
+      summary: Get the fencing tokens for a write to many rooms
+      description: Send one request to /v1/media or /v1/questions for each group, with its token.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FencingGroupRequest"}}}
+      responses:
+        "200":
+          description: Each room is in one group.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FencingGroups"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/questions:
     post:
       operationId: openQuestions
@@ -562,7 +575,10 @@ components:
     FencingToken:
       name: fencing_token
       in: query
-      description: The write gets 409 stale_fencing_token if another write to its target, or a failover, followed this token.
+      description: >-
+        The write gets 409 stale_fencing_token if another write to its target, or a failover, followed this token. Openings,
+        judgements and /v1/media accept it too. All these writes also accept the query parameter idempotency_key, of 1 to 128
+        bytes: equal requests with equal keys take effect once, and a refusal is final for all of them.
       schema: {type: string}
     WaitMs:
       name: wait_ms
@@ -605,6 +621,22 @@ components:
       type: object
       properties:
         fencing_token: {type: string}
+    FencingGroupRequest:
+      type: object
+      required: [room_ids]
+      properties:
+        room_ids: {type: array, maxItems: 1000, items: {type: string}}
+    FencingGroups:
+      type: object
+      required: [groups]
+      properties:
+        groups: {type: array, items: {$ref: "#/components/schemas/FencingGroup"}}
+    FencingGroup:
+      type: object
+      required: [room_ids]
+      properties:
+        room_ids: {type: array, items: {type: string}}
+        fencing_token: {type: string, description: "Can be absent for unknown rooms, and until every node runs 0.4.0 or later."}
     CreatedRoom:
       type: object
       required: [room_id]

@@ -22,6 +22,8 @@ The connection check alone is not enough, since the node can pause right after i
 
 ## Limits
 
+The first two were removed later: see [write-after-refusal.md](write-after-refusal.md) and [repeated-writes.md](repeated-writes.md).
+
 - Openings and judgements are not fenced. They have no inverse, and an opening is on the round's path. An abandoned opening can
   therefore still succeed after its retry was refused with `previous_question_open`. Judgements give the same winner in any
   order, and a closed room refuses them.

@@ -37,8 +37,7 @@ export class HostClient {
    * @returns {Promise<{room_id: string}>}
    */
   async createRoom(body = {}, options) {
-    // crypto.randomUUID() is unavailable on http: origins other than localhost.
-    const key = body.idempotency_key ?? crypto.getRandomValues(new Uint32Array(4)).join('-');
+    const key = body.idempotency_key ?? createIdempotencyKey();
     return this.#callApi('POST', '/v1/rooms', options, { ...body, idempotency_key: key });
   }
 
@@ -89,7 +88,9 @@ export class HostClient {
     const grants = [];
     for (const batch of splitArray('playerIds', playerIds, MAX_BATCH_SIZE)) {
       const body = { ...fields, player_ids: batch };
-      grants.push(...(await this.#callApi('POST', formatPath`/v1/rooms/${roomId}/tokens`, options, body)).tokens);
+      grants.push(
+        ...(await this.#callFenced('POST', formatPath`/v1/rooms/${roomId}`, '/tokens', options, body)).tokens,
+      );
     }
     return grants;
   }
@@ -163,10 +164,9 @@ export class HostClient {
    *   closed, deleted or restored.
    */
   async announceMediaToRooms(roomIds, urls, options) {
-    const calls = splitArray('roomIds', roomIds, MAX_BATCH_SIZE).map((batch) =>
-      this.#callApi('POST', '/v1/media', options, { room_ids: batch, urls }),
-    );
-    return (await Promise.all(calls)).flatMap((response) => response.failures);
+    const createOptions = this.#prepareWrite(options);
+    const batches = splitArray('roomIds', roomIds, MAX_BATCH_SIZE);
+    return (await Promise.all(batches.map((batch) => this.#announceBatch(batch, urls, createOptions)))).flat();
   }
 
   /**
@@ -187,7 +187,12 @@ export class HostClient {
    * @returns {Promise<Api.QuestionId>}
    */
   async openQuestion(roomId, question, body, options) {
-    return this.#callApi('PUT', formatPath`/v1/rooms/${roomId}/questions/${question}`, options, body);
+    return this.#callApi(
+      'PUT',
+      formatPath`/v1/rooms/${roomId}/questions/${question}`,
+      addIdempotencyKey(options),
+      body,
+    );
   }
 
   /**
@@ -283,7 +288,12 @@ export class HostClient {
    * @returns {Promise<Api.Judgement>}
    */
   async voidQuestion(roomId, question, reason, options) {
-    return this.#callApi('PUT', formatPath`/v1/rooms/${roomId}/questions/${question}/void`, options, { reason });
+    return this.#callApi(
+      'PUT',
+      formatPath`/v1/rooms/${roomId}/questions/${question}/void`,
+      addIdempotencyKey(options),
+      { reason },
+    );
   }
 
   /**
@@ -296,7 +306,7 @@ export class HostClient {
    */
   async disqualifyPlayer(roomId, question, playerId, reason, options) {
     const path = formatPath`/v1/rooms/${roomId}/questions/${question}/disqualifications/${playerId}`;
-    return this.#callApi('PUT', path, options, { reason });
+    return this.#callApi('PUT', path, addIdempotencyKey(options), { reason });
   }
 
   /**
@@ -414,21 +424,27 @@ export class HostClient {
   }
 
   /**
-   * Sends a write with a fencing token, so that an abandoned attempt cannot take effect after a later write.
+   * Returns a function that gives the options of a write's next request: one deadline and one idempotency key for all.
+   * @param {CallOptions} [options]
+   */
+  #prepareWrite({ signal, timeoutMs = this.#transport.timeoutMs } = {}) {
+    const deadlineMs = performance.now() + checkTimeout('timeoutMs', timeoutMs);
+    const key = createIdempotencyKey();
+    return () => ({ signal, timeoutMs: Math.max(1, deadlineMs - performance.now()), idempotency_key: key });
+  }
+
+  /**
+   * Sends a write so that it takes effect once, and an abandoned attempt cannot follow a later write.
    * @param {string} method
    * @param {string} scopePath The path of the room or the cluster.
    * @param {string} subpath
    * @param {CallOptions} [options]
    * @param {object} [body]
    */
-  async #callFenced(method, scopePath, subpath, { signal, timeoutMs = this.#transport.timeoutMs } = {}, body) {
-    const deadlineMs = performance.now() + checkTimeout('timeoutMs', timeoutMs);
-    const createOptions = () => ({ signal, timeoutMs: Math.max(1, deadlineMs - performance.now()) });
+  async #callFenced(method, scopePath, subpath, options, body) {
+    const createOptions = this.#prepareWrite(options);
     for (;;) {
-      // A cluster has no tokens until every node runs release 0.3.0.
-      const response = await this.#callApi('GET', `${scopePath}/fencing-token`, createOptions()).catch((error) => {
-        if (!hasErrorCode(error, 'route_not_found')) throw error;
-      });
+      const response = await this.#readFencingToken('GET', `${scopePath}/fencing-token`, createOptions());
       try {
         return await this.#callApi(
           method,
@@ -437,9 +453,45 @@ export class HostClient {
           body,
         );
       } catch (error) {
-        if (!hasErrorCode(error, 'stale_fencing_token') || performance.now() >= deadlineMs) throw error;
+        if (!needsNewToken(error, createOptions())) throw error;
       }
     }
+  }
+
+  /**
+   * Returns `undefined` if an older release lacks the route, or if the room is deleted, which the write reports.
+   * @param {string} method
+   * @param {string} path
+   * @param {CallOptions} options
+   * @param {object} [body]
+   */
+  #readFencingToken(method, path, { signal, timeoutMs }, body) {
+    return this.sendRequest(method, path, { signal, timeoutMs, body }).catch((error) => {
+      if (!hasErrorCode(error, 'route_not_found') && !hasErrorCode(error, 'room_deleted')) throw error;
+    });
+  }
+
+  /**
+   * Sends one fenced request for each group of rooms that shares a token, and returns the failures.
+   * @param {string[]} roomIds
+   * @param {string[]} urls
+   * @param {() => {timeoutMs: number}} createOptions
+   * @returns {Promise<any[]>}
+   */
+  async #announceBatch(roomIds, urls, createOptions) {
+    const response = await this.#readFencingToken('POST', '/v1/fencing-tokens', createOptions(), { room_ids: roomIds });
+    /** @type {{room_ids: string[], fencing_token?: string}[]} */
+    const groups = response?.groups ?? [{ room_ids: roomIds }];
+    const calls = groups.map(async ({ room_ids, fencing_token }) => {
+      try {
+        return (await this.#callApi('POST', '/v1/media', { ...createOptions(), fencing_token }, { room_ids, urls }))
+          .failures;
+      } catch (error) {
+        if (!needsNewToken(error, createOptions())) throw error;
+        return this.#announceBatch(room_ids, urls, createOptions);
+      }
+    });
+    return (await Promise.all(calls)).flat();
   }
 
   /**
@@ -469,13 +521,34 @@ export class HostClient {
     let pendingIndexes = [...batch.keys()];
     for (let attemptCount = 1; ; attemptCount++) {
       const rooms = pendingIndexes.map((index) => batch[index]);
-      const response = await this.#callApi('POST', '/v1/questions', options, { rooms, body });
+      const response = await this.#callApi('POST', '/v1/questions', addIdempotencyKey(options), { rooms, body });
       for (const [responseIndex, index] of pendingIndexes.entries()) results[index] = response.results[responseIndex];
       pendingIndexes = pendingIndexes.filter((index) => RETRYABLE_STATUSES.includes(results[index].status));
       if (pendingIndexes.length === 0 || performance.now() >= deadlineMs) return results;
       await sleep(computeBackoffMs(attemptCount), options?.signal);
     }
   }
+}
+
+/** crypto.randomUUID() is unavailable on http: origins other than localhost. */
+function createIdempotencyKey() {
+  return crypto.getRandomValues(new Uint32Array(4)).join('-');
+}
+
+/**
+ * Gives all attempts of one request the same outcome.
+ * @param {CallOptions} [options]
+ */
+function addIdempotencyKey(options) {
+  return { idempotency_key: createIdempotencyKey(), ...options };
+}
+
+/**
+ * @param {unknown} error
+ * @param {{timeoutMs: number}} options `timeoutMs` is the remaining time, and 1 after the deadline.
+ */
+function needsNewToken(error, { timeoutMs }) {
+  return hasErrorCode(error, 'stale_fencing_token') && timeoutMs > 1;
 }
 
 /**

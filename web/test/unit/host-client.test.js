@@ -106,9 +106,10 @@ test('encodes IDs, and refuses those that would address another resource', async
     await assert.rejects(host.removePlayer('r1', playerId), /after "\/players\/" is not a valid path segment/);
   }
   await host.removePlayer('r1', 'a/b?é');
+  const query = { idempotency_key: node.requests[1].query.idempotency_key };
   assert.deepEqual(node.requests, [
     { method: 'GET', path: '/n1/v1/rooms/r1/fencing-token', query: {}, body: null },
-    { method: 'DELETE', path: '/n1/v1/rooms/r1/players/a%2Fb%3F%C3%A9', query: {}, body: null },
+    { method: 'DELETE', path: '/n1/v1/rooms/r1/players/a%2Fb%3F%C3%A9', query, body: null },
   ]);
 });
 
@@ -124,6 +125,45 @@ test('all attempts of a write share one fencing token, until it is stale', async
     writes.map(({ query }) => query.fencing_token),
     ['1-0', '1-0', '1-3'],
   );
+});
+
+for (const [name, sendWrite, isFenced] of /** @type {[string, (host: HostClient) => Promise<unknown>, boolean][]} */ ([
+  ['unbanPlayer', (host) => host.unbanPlayer('r1', 'ana'), true],
+  ['createTokens', (host) => host.createTokens('r1', ['ana']), true],
+  ['announceMediaToRooms', (host) => host.announceMediaToRooms(['r1'], []), true],
+  ['openQuestion', (host) => host.openQuestion('r1', 1, { prompt: 1 }), false],
+  ['openQuestions', (host) => host.openQuestions([{ room_id: 'r1', question: 1 }], { prompt: 1 }), false],
+  ['voidQuestion', (host) => host.voidQuestion('r1', 1, 'reason'), false],
+  ['disqualifyPlayer', (host) => host.disqualifyPlayer('r1', 1, 'ana', 'reason'), false],
+])) {
+  test(`all attempts of ${name} share one idempotency key, and the next call has another`, async (context) => {
+    /** @type {any[]} */
+    const failures = isFenced ? ['reset', createProblem(409, 'stale_fencing_token')] : ['reset', 'reset'];
+    const node = await startFakeNode(context, ({ path }) => {
+      const group = { room_ids: ['r1'], fencing_token: '1-0' };
+      if (path.includes('fencing-token')) return { body: { ...group, groups: [group] } };
+      return failures.shift() ?? { body: { tokens: [], failures: [], results: [{ status: 201 }] } };
+    });
+    const host = createHost([node]);
+    await sendWrite(host);
+    await sendWrite(host);
+
+    const queries = node.requests.filter(({ path }) => !path.includes('fencing-token')).map(({ query }) => query);
+    const keys = queries.map((query) => query.idempotency_key);
+    assert.deepEqual(
+      keys.map((key) => keys.indexOf(key)),
+      [0, 0, 0, 3],
+    );
+    assert.ok(queries.every((query) => query.fencing_token === (isFenced ? '1-0' : undefined)));
+  });
+}
+
+test('a repeated deleteRoom succeeds without a token', async (context) => {
+  const node = await startFakeNode(context, ({ method }) =>
+    method === 'GET' ? createProblem(410, 'room_deleted') : { status: 204 },
+  );
+  await createHost([node]).deleteRoom('r1');
+  assert.equal(node.requests[1].method, 'DELETE');
 });
 
 test('rejects invalid options', () => {

@@ -68,7 +68,7 @@ final class BulkOpener {
             List<BulkOpenRoom> rooms, QuestionBody body, long deadlineNanos) {
         byte[] json = HostJson.encode(new BulkOpenRequest(rooms, body));
         return transport
-                .sendWithRetry(new HostCall(HttpMethod.POST, "/v1/questions", json, 0, true))
+                .sendWithRetry(new HostCall(HttpMethod.POST, "/v1/questions", json, 0, true).withIdempotencyKey())
                 .thenCompose(response -> retryRooms(
                         rooms, response.decodeBody(BulkOpenResponse.class).results(), body, deadlineNanos));
     }

@@ -1,41 +1,96 @@
 package io.fairbuzz.client.host;
 
+import io.fairbuzz.protocol.host.BulkMediaResponse;
+import io.fairbuzz.protocol.host.FencingGroups;
 import io.fairbuzz.protocol.host.FencingTokenResponse;
+import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.MediaRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Sends a write with a fencing token, and again with a new one while the token is stale, until {@code retryTimeout}. */
+/**
+ * Sends a write with a fencing token, and again with a new one while the token is stale, until {@code retryTimeout}. All
+ * attempts share one idempotency key, so the write takes effect once.
+ */
 record FencedWriter(RetryingTransport transport, Duration retryTimeout) {
+    private static final String TOKEN_PARAMETER = "fencing_token";
+
     CompletableFuture<HostResponse> sendWrite(String scopePath, HostCall write) {
         return sendWrite(
                 new HostCall(HttpMethod.GET, scopePath + "/fencing-token", new byte[0], 0, false),
-                write,
+                write.withIdempotencyKey(),
                 System.nanoTime());
+    }
+
+    /** Sends one request for each group of {@code roomIds} that shares a token. */
+    CompletableFuture<List<BulkMediaResponse.Failure>> announceMedia(List<String> roomIds, List<String> urls) {
+        return announceMedia(roomIds, urls, UUID.randomUUID().toString(), System.nanoTime());
     }
 
     private CompletableFuture<HostResponse> sendWrite(HostCall tokenRead, HostCall write, long startNanos) {
         return transport
                 .sendWithRetry(tokenRead)
-                .thenCompose(response -> transport.sendWithRetry(addToken(write, response)))
-                .thenCompose(response -> isStale(response) && System.nanoTime() - startNanos < retryTimeout.toNanos()
+                .thenCompose(response ->
+                        transport.sendWithRetry(write.withParameter(TOKEN_PARAMETER, decodeToken(response))))
+                .thenCompose(response -> needsNewToken(response, startNanos)
                         ? sendWrite(tokenRead, write, startNanos)
                         : CompletableFuture.completedFuture(response));
     }
 
-    /** A cluster has no tokens until every node runs release 0.3.0. */
-    private static HostCall addToken(HostCall write, HostResponse tokenResponse) {
-        String token = tokenResponse.status() == 404
-                ? null
-                : tokenResponse.decodeBody(FencingTokenResponse.class).fencingToken();
-        return token == null
-                ? write
-                : new HostCall(write.method(), write.target() + "?fencing_token=" + token, write.body(), 0, false);
+    private CompletableFuture<List<BulkMediaResponse.Failure>> announceMedia(
+            List<String> roomIds, List<String> urls, String key, long startNanos) {
+        return transport
+                .sendWithRetry(createPost("/v1/fencing-tokens", Map.of("room_ids", roomIds)))
+                .thenCompose(response -> {
+                    // Release 0.3.0 lacks the route.
+                    List<FencingGroups.Group> groups = response.status() == 404
+                            ? List.of(new FencingGroups.Group(roomIds, null))
+                            : response.decodeBody(FencingGroups.class).groups();
+                    CompletableFuture<List<BulkMediaResponse.Failure>> result =
+                            CompletableFuture.completedFuture(new ArrayList<>());
+                    for (FencingGroups.Group group : groups) {
+                        result =
+                                result.thenCombine(announceToGroup(group, urls, key, startNanos), (failures, added) -> {
+                                    failures.addAll(added);
+                                    return failures;
+                                });
+                    }
+                    return result;
+                });
     }
 
-    private static boolean isStale(HostResponse response) {
+    private CompletableFuture<List<BulkMediaResponse.Failure>> announceToGroup(
+            FencingGroups.Group group, List<String> urls, String key, long startNanos) {
+        return transport
+                .sendWithRetry(createPost("/v1/media?idempotency_key=" + key, new MediaRequest(group.roomIds(), urls))
+                        .withParameter(TOKEN_PARAMETER, group.fencingToken()))
+                .thenCompose(response -> needsNewToken(response, startNanos)
+                        ? announceMedia(group.roomIds(), urls, key, startNanos)
+                        : CompletableFuture.completedFuture(
+                                response.decodeBody(BulkMediaResponse.class).failures()));
+    }
+
+    private static HostCall createPost(String target, Object body) {
+        return new HostCall(HttpMethod.POST, target, HostJson.encode(body), 0, false);
+    }
+
+    /** There is no token until every node runs release 0.3.0, nor for a missing or deleted room, which the write reports. */
+    private static @Nullable String decodeToken(HostResponse response) {
+        return response.status() == 404 || response.status() == 410
+                ? null
+                : response.decodeBody(FencingTokenResponse.class).fencingToken();
+    }
+
+    private boolean needsNewToken(HostResponse response, long startNanos) {
         return response.status() == 409
                 && "stale_fencing_token"
-                        .equals(new HostApiException(response).getProblem().code());
+                        .equals(new HostApiException(response).getProblem().code())
+                && System.nanoTime() - startNanos < retryTimeout.toNanos();
     }
 }

@@ -1,6 +1,8 @@
 package io.fairbuzz.client.host;
 
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One logical request, which may take several attempts.
@@ -14,5 +16,18 @@ record HostCall(HttpMethod method, String target, byte[] body, int waitMs, boole
     /** Writes share pipelined connections. A read can be slow or large, so it has a connection to itself. */
     boolean isPipelined() {
         return !method.equals(HttpMethod.GET);
+    }
+
+    /** Returns this call with a new key, which gives all its attempts one outcome. */
+    HostCall withIdempotencyKey() {
+        return withParameter("idempotency_key", UUID.randomUUID().toString());
+    }
+
+    /** Returns this call itself if {@code encodedValue} is null. */
+    HostCall withParameter(String name, @Nullable String encodedValue) {
+        String separator = target.contains("?") ? "&" : "?";
+        return encodedValue == null
+                ? this
+                : new HostCall(method, target + separator + name + "=" + encodedValue, body, waitMs, isHedged);
     }
 }

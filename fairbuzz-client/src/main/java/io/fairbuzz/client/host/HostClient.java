@@ -109,7 +109,8 @@ public final class HostClient implements AutoCloseable {
         for (int start = 0; start < playerIds.size(); start += HostLimits.MAX_TOKEN_COUNT) {
             int end = Math.min(playerIds.size(), start + HostLimits.MAX_TOKEN_COUNT);
             TokenRequest batch = new TokenRequest(playerIds.subList(start, end), request.lifetimeS(), request.role());
-            result = result.thenCompose(grants -> sendWrite(HttpMethod.POST, getRoomPath(roomId) + "/tokens", batch)
+            result = result.thenCompose(grants -> sendFenced(
+                            getRoomPath(roomId), "POST", getRoomPath(roomId) + "/tokens", batch)
                     .thenApply(response -> {
                         grants.addAll(response.decodeBody(TokenResponse.class).tokens());
                         return grants;
@@ -159,9 +160,8 @@ public final class HostClient implements AutoCloseable {
             List<String> batch =
                     roomIds.subList(start, Math.min(roomIds.size(), start + HostLimits.MAX_BULK_ROOM_COUNT));
             result = result.thenCombine(
-                    sendWrite(HttpMethod.POST, "/v1/media", new MediaRequest(batch, urls)), (failures, response) -> {
-                        failures.addAll(
-                                response.decodeBody(BulkMediaResponse.class).failures());
+                    fencedWriter.announceMedia(List.copyOf(batch), List.copyOf(urls)), (failures, added) -> {
+                        failures.addAll(added);
                         return failures;
                     });
         }
@@ -179,7 +179,9 @@ public final class HostClient implements AutoCloseable {
 
     /** Like {@link #openQuestion(String, int, QuestionBody)}, for a body that is already JSON. */
     public CompletableFuture<Boolean> openQuestion(String roomId, int question, JsonNode body) {
-        return sendWithRetry("PUT", getQuestionPath(roomId, question), HostJson.encode(body))
+        return transport
+                .sendWithRetry(createCall("PUT", getQuestionPath(roomId, question), HostJson.encode(body))
+                        .withIdempotencyKey())
                 .thenApply(response -> response.requireSuccess().status() == 201);
     }
 
@@ -303,7 +305,7 @@ public final class HostClient implements AutoCloseable {
     }
 
     /**
-     * Like {@link #sendWithRetry}, with a fencing token, so that an abandoned attempt cannot take effect after a later write.
+     * Like {@link #sendWithRetry}, with a fencing token and an idempotency key, so that the write takes effect once, and not after a later one.
      *
      * @param scopePath the path of the room, or {@code /v1/cluster}
      * @param body is encoded as JSON
@@ -362,7 +364,9 @@ public final class HostClient implements AutoCloseable {
     }
 
     private CompletableFuture<Judgement> sendJudgement(String target, String reason) {
-        return sendWrite(HttpMethod.PUT, target, new ReasonRequest(reason))
+        return transport
+                .sendWithRetry(createWrite(HttpMethod.PUT, target, new ReasonRequest(reason))
+                        .withIdempotencyKey())
                 .thenApply(response -> response.decodeBody(Judgement.class));
     }
 

@@ -104,6 +104,38 @@ class HostClientTest {
                         failure -> assertThat(failure.getProblem().status()).isEqualTo(status));
     }
 
+    @ParameterizedTest
+    @CsvSource({"unban,true", "invitation,true", "bulk media,true", "opening,false", "judgement,false"})
+    void allAttemptsOfAWriteShareOneKey(String write, boolean isFenced) throws Exception {
+        List<String> queries = new CopyOnWriteArrayList<>();
+        client = new HostClient(startNodes(1, exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            if (exchange.getRequestURI().getPath().contains("fencing-token")) {
+                var group = Map.of("room_ids", List.of("r"), "fencing_token", "1-0");
+                sendJson(exchange, 200, Map.of("fencing_token", "1-0", "groups", List.of(group)));
+                return;
+            }
+            queries.add(String.valueOf(exchange.getRequestURI().getQuery()));
+            if (queries.size() > 1) {
+                sendJson(exchange, 200, Map.of("tokens", List.of(), "failures", List.of()));
+            } else {
+                int status = isFenced ? 409 : 503;
+                sendJson(exchange, status, Map.of("status", status, "code", "stale_fencing_token", "detail", "stale"));
+            }
+        }));
+        CompletableFuture<?> result = switch (write) {
+            case "unban" -> client.unbanPlayer("r", "ana");
+            case "invitation" -> client.createTokens("r", List.of("ana"));
+            case "bulk media" -> client.announceMediaToRooms(List.of("r"), List.of());
+            case "opening" -> client.openQuestion("r", 1, QuestionBody.of("?"));
+            default -> client.voidQuestion("r", 1, "reason");
+        };
+        result.get();
+
+        assertThat(queries).hasSize(2).containsOnly(queries.get(0));
+        assertThat(queries.get(0)).matches("idempotency_key=[-0-9a-f]{36}" + (isFenced ? "&fencing_token=1-0" : ""));
+    }
+
     @Test
     void matchesPipelinedResponsesToTheirRequests() throws IOException {
         client = new HostClient(startNodes(

@@ -112,6 +112,10 @@ public final class Archive {
         return new PlayerErasureStore(store);
     }
 
+    public WriteOutcomeStore getWriteOutcomes() {
+        return new WriteOutcomeStore(store);
+    }
+
     public RosterStore getRoster() {
         return roster;
     }

@@ -37,6 +37,9 @@ final class ArchiveKeys {
     private static final byte ROSTER_MIGRATION = (byte) 201;
     private static final byte PENDING_COMPACTION = (byte) 202;
     private static final byte ROSTER_MERGE = (byte) 210;
+    private static final byte WRITE_OUTCOME = (byte) 230;
+    private static final byte WRITE_SLOT = (byte) 231;
+    private static final byte NEXT_WRITE_INDEX = (byte) 232;
 
     /** The prefixes of a room's data. The room ID follows each of them. */
     private static final List<Byte> ROOM_DATA = List.of(
@@ -209,6 +212,18 @@ final class ArchiveKeys {
 
     static byte[] createPendingCompactionKey(String roomId) {
         return startRoomKey(PENDING_COMPACTION, roomId).toByteArray();
+    }
+
+    static byte[] createWriteOutcomeKey(String writeId) {
+        return new BinaryWriter().writeByte(WRITE_OUTCOME).writeHex(writeId).toByteArray();
+    }
+
+    static byte[] createWriteSlotKey(int index) {
+        return createPositionKey(WRITE_SLOT, index);
+    }
+
+    static byte[] createNextWriteIndexKey() {
+        return new byte[] {NEXT_WRITE_INDEX};
     }
 
     static List<KeyRange> createRoomDataRanges(String roomId) {

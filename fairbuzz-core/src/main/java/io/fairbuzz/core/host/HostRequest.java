@@ -30,6 +30,11 @@ public sealed interface HostRequest extends Encodable {
         return NodeProtocol.VERSION_2;
     }
 
+    /** Returns the command inside a {@link Fenced}, and otherwise this request. */
+    default HostRequest unwrapCommand() {
+        return this instanceof Fenced fenced ? fenced.command() : this;
+    }
+
     /** Returns this request with another wait, if it is a long poll. */
     default HostRequest withWaitMillis(int millis) {
         return switch (this) {
@@ -293,16 +298,30 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** Answered like {@code command}, if the primary's {@link WriteFence} admits it. */
-    record Fenced(FencingToken token, HostRequest command) implements HostRequest {
+    /**
+     * Answered like {@code command}, if the primary's {@link WriteFence} admits it.
+     *
+     * @param idempotencyKey is equal in all attempts of one call; see {@link WriteDeduplicator}
+     */
+    record Fenced(
+            FencingToken token,
+            HostRequest command,
+            @Nullable String idempotencyKey) implements HostRequest {
+        public Fenced(FencingToken token, HostRequest command) {
+            this(token, command, null);
+        }
+
         @Override
         public int getProtocolVersion() {
-            return command.getProtocolVersion();
+            return idempotencyKey == null ? command.getProtocolVersion() : NodeProtocol.VERSION_4;
         }
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(41).writeValue(token).writeValue(command);
+            writer.writeByte(idempotencyKey == null ? 41 : 42).writeValue(token).writeValue(command);
+            if (idempotencyKey != null) {
+                writer.writeString(idempotencyKey);
+            }
         }
     }
 
@@ -438,6 +457,7 @@ public sealed interface HostRequest extends Encodable {
             case 22 -> new ListAnswers(reader.readString(), reader.readInt(), reader.readInt(), reader.readInt());
             case 40 -> new GetFencingToken();
             case 41 -> new Fenced(FencingToken.read(reader), HostRequest.read(reader));
+            case 42 -> new Fenced(FencingToken.read(reader), HostRequest.read(reader), reader.readString());
             case 50 -> new CreateCheckpoint();
             case 51 -> new ExportCheckpoint(reader.readLong(), reader.readHex());
             case 52 -> new ImportPage(RestorePage.read(reader));

@@ -18,6 +18,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A primary's part in erasing players. It has one step in flight at a time, so that no entry holds a replica's thread for long. */
 final class PlayerEraser {
@@ -57,11 +58,21 @@ final class PlayerEraser {
     }
 
     /** Refuses while the player is part of an open question, whose result their removal could change. */
-    void submitRequest(HostRequest.ErasePlayer request, Consumer<HostReply> reply) {
-        checkRequest(request, reply, 1);
+    void submitRequest(HostRequest.ErasePlayer request, @Nullable String writeId, Consumer<HostReply> reply) {
+        checkRequest(request, writeId, reply, 1);
     }
 
-    private void checkRequest(HostRequest.ErasePlayer request, Consumer<HostReply> reply, int checkCount) {
+    /** Answers the retry of a request whose erasure has started. */
+    void completeRequest(HostRequest.ErasePlayer request, Consumer<HostReply> reply) {
+        if (erasures.findErasure(request.roomId(), request.playerId()) == null) {
+            reply.accept(new HostReply.Created(false));
+        } else {
+            enqueueErasure(request, List.of(reply));
+        }
+    }
+
+    private void checkRequest(
+            HostRequest.ErasePlayer request, @Nullable String writeId, Consumer<HostReply> reply, int checkCount) {
         primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> {
             Room room = state.findRoom(request.roomId());
             Question open = room == null ? null : room.getOpenQuestion();
@@ -70,9 +81,9 @@ final class PlayerEraser {
             } else if (open != null && open.mentionsPlayer(request.playerId())) {
                 reply.accept(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
             } else if (!primary.hasPendingRecord(record -> mayAddToQuestion(record, room, request.playerId()))) {
-                startErasure(request, reply);
+                startErasure(request, writeId, reply);
             } else if (checkCount < MAX_CHECK_COUNT) {
-                checkRequest(request, reply, checkCount + 1);
+                checkRequest(request, writeId, reply, checkCount + 1);
             } else {
                 reply.accept(new HostReply.Failure(HostReply.Reason.OVERLOADED));
             }
@@ -114,13 +125,14 @@ final class PlayerEraser {
         }
     }
 
-    private void startErasure(HostRequest.ErasePlayer request, Consumer<HostReply> reply) {
+    private void startErasure(HostRequest.ErasePlayer request, @Nullable String writeId, Consumer<HostReply> reply) {
         if (state.getArchive().getRoster().hasJoined(request.roomId(), request.playerId())) {
             currentErasures.remove(request);
         }
         // A late answer that has arrived is proposed by an earlier callback, and so precedes the first step.
         primary.removePlayer(request.roomId(), request.playerId(), false);
-        primary.commitRecord(new LogRecord.StartPlayerErasure(request.roomId(), request.playerId()), _ -> {
+        LogRecord start = new LogRecord.StartPlayerErasure(request.roomId(), request.playerId());
+        primary.commitRecord(LogRecord.IdentifiedWrite.wrapRecord(writeId, start), _ -> {
             PlayerErasure erasure = erasures.findErasure(request.roomId(), request.playerId());
             if (erasure == null || erasure.nextQuestion() == 1) {
                 currentErasures.add(request);
@@ -165,7 +177,7 @@ final class PlayerEraser {
         if (currentErasures.remove(request) && erasures.findErasure(request.roomId(), request.playerId()) == null) {
             replyToAll.accept(new HostReply.Created(false));
         } else if (!replies.isEmpty()) {
-            submitRequest(request, replyToAll);
+            submitRequest(request, null, replyToAll);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.host;
 
+import static io.fairbuzz.core.log.LogRecord.IdentifiedWrite.wrapRecord;
 import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.archive.Archive;
@@ -12,10 +13,10 @@ import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A primary's part in room administration. Each command commits a record first, and derives its reply from the state after it, so no reply rests on
@@ -48,8 +49,13 @@ public final class RoomCommands {
         this.nextRetentionTickAt = now + RETENTION_TICK_MICROS;
     }
 
-    /** Handles any command but the opening of questions. */
+    /** Handles any command but the opening of questions. An announcement must be for one room, and gets that room's reply. */
     public void submitRequest(HostRequest request, Consumer<HostReply> reply) {
+        submitRequest(request, null, reply);
+    }
+
+    /** Stores {@code writeId} with the command's effect, unless the state already shows that effect, as for a judgement. */
+    public void submitRequest(HostRequest request, @Nullable String writeId, Consumer<HostReply> reply) {
         switch (request) {
             case HostRequest.CreateRoom create ->
                 commitRoomRecord(
@@ -77,7 +83,7 @@ public final class RoomCommands {
             case HostRequest.ReserveTokens reserve ->
                 commitRoomRecord(
                         reserve.roomId(),
-                        new LogRecord.InvitePlayers(reserve.roomId(), reserve.invitedPlayerIds()),
+                        wrapRecord(writeId, new LogRecord.InvitePlayers(reserve.roomId(), reserve.invitedPlayerIds())),
                         effective ->
                                 reply.accept(effective ? countTokens(reserve) : explainRejection(reserve.roomId())));
             case HostRequest.Judge judge ->
@@ -85,15 +91,34 @@ public final class RoomCommands {
                         judge.roomId(),
                         createJudgementRecord(judge),
                         effective -> reply.accept(finishJudgement(judge, effective)));
-            case HostRequest.SetBan ban -> setBan(ban, reply);
-            case HostRequest.RemovePlayer remove -> removePlayer(remove, reply);
-            case HostRequest.ErasePlayer erase -> playerEraser.submitRequest(erase, reply);
-            case HostRequest.AnnounceMedia media -> announceMedia(media, reply);
+            case HostRequest.SetBan ban -> setBan(ban, writeId, reply);
+            case HostRequest.RemovePlayer remove -> removePlayer(remove, writeId, reply);
+            case HostRequest.ErasePlayer erase -> playerEraser.submitRequest(erase, writeId, reply);
+            case HostRequest.AnnounceMedia media -> announceMedia(media, writeId, reply);
             case HostRequest.GetMedia read ->
                 primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> reply.accept(readMedia(read.roomId())));
-            case HostRequest.CloseRoom close -> closeRoom(close.roomId(), false, reply);
-            case HostRequest.DeleteRoom delete -> closeRoom(delete.roomId(), true, reply);
+            case HostRequest.CloseRoom close -> closeRoom(close.roomId(), false, writeId, reply);
+            case HostRequest.DeleteRoom delete -> closeRoom(delete.roomId(), true, writeId, reply);
             default -> throw new IllegalArgumentException("not a room command: " + request);
+        }
+    }
+
+    /** Answers the retry of a command that has taken effect, and does only what a failover may have left undone. */
+    public void completeRequest(HostRequest request, Consumer<HostReply> reply) {
+        switch (request) {
+            case HostRequest.ReserveTokens reserve ->
+                reply.accept(
+                        state.findRoom(reserve.roomId()) == null
+                                ? explainRejection(reserve.roomId())
+                                : countTokens(reserve));
+            case HostRequest.SetBan ban -> {
+                releaseSeatIfBanned(ban.roomId(), ban.playerId());
+                primary.runAfterCommit(() -> reply.accept(DONE));
+            }
+            case HostRequest.ErasePlayer erase -> playerEraser.completeRequest(erase, reply);
+            case HostRequest.RemovePlayer _, HostRequest.AnnounceMedia _ -> reply.accept(DONE);
+            case HostRequest.CloseRoom close -> removeAllMembers(close.roomId(), () -> reply.accept(DONE));
+            default -> submitRequest(request, reply);
         }
     }
 
@@ -184,21 +209,34 @@ public final class RoomCommands {
     }
 
     /** Releases the seat with the ban, and again after it, because joins are admitted until its commit. */
-    private void setBan(HostRequest.SetBan ban, Consumer<HostReply> reply) {
+    private void setBan(HostRequest.SetBan ban, @Nullable String writeId, Consumer<HostReply> reply) {
         Runnable releaseSeat = () -> {
             if (ban.reason() != null) {
                 primary.removePlayer(ban.roomId(), ban.playerId(), true);
             }
         };
         updateRoster(
-                ban.roomId(), new LogRecord.SetBan(ban.roomId(), ban.playerId(), ban.reason()), reply, releaseSeat);
+                ban.roomId(),
+                wrapRecord(writeId, new LogRecord.SetBan(ban.roomId(), ban.playerId(), ban.reason())),
+                reply,
+                releaseSeat);
         releaseSeat.run();
     }
 
+    private void releaseSeatIfBanned(String roomId, String playerId) {
+        if (archive.getRoster().isBanned(roomId, playerId)) {
+            primary.removePlayer(roomId, playerId, true);
+        }
+    }
+
     /** Proposes the release of the seat with the removal, so that no join comes between them. */
-    private void removePlayer(HostRequest.RemovePlayer remove, Consumer<HostReply> reply) {
+    private void removePlayer(HostRequest.RemovePlayer remove, @Nullable String writeId, Consumer<HostReply> reply) {
         primary.removePlayer(remove.roomId(), remove.playerId(), false);
-        updateRoster(remove.roomId(), new LogRecord.RemovePlayer(remove.roomId(), remove.playerId()), reply, () -> {});
+        updateRoster(
+                remove.roomId(),
+                wrapRecord(writeId, new LogRecord.RemovePlayer(remove.roomId(), remove.playerId())),
+                reply,
+                () -> {});
     }
 
     private void updateRoster(String roomId, LogRecord record, Consumer<HostReply> reply, Runnable updateConnections) {
@@ -212,19 +250,15 @@ public final class RoomCommands {
         });
     }
 
-    private void announceMedia(HostRequest.AnnounceMedia request, Consumer<HostReply> reply) {
-        List<HostReply> replies = new ArrayList<>();
-        for (String roomId : request.roomIds()) {
-            commitRoomRecord(roomId, new LogRecord.AnnounceMedia(roomId, request.urls()), effective -> {
-                if (effective) {
-                    primary.announceMedia(roomId);
-                }
-                replies.add(effective ? DONE : explainRejection(roomId));
-                if (replies.size() == request.roomIds().size()) {
-                    reply.accept(new HostReply.Replies(replies));
-                }
-            });
-        }
+    private void announceMedia(HostRequest.AnnounceMedia request, @Nullable String writeId, Consumer<HostReply> reply) {
+        String roomId = request.roomIds().getFirst();
+        commitRoomRecord(
+                roomId, wrapRecord(writeId, new LogRecord.AnnounceMedia(roomId, request.urls())), effective -> {
+                    if (effective) {
+                        primary.announceMedia(roomId);
+                    }
+                    reply.accept(effective ? DONE : explainRejection(roomId));
+                });
     }
 
     private HostReply readMedia(String roomId) {
@@ -269,8 +303,8 @@ public final class RoomCommands {
                         : HostReply.Reason.PLAYER_NOT_FOUND);
     }
 
-    private void closeRoom(String roomId, boolean deletes, Consumer<HostReply> reply) {
-        primary.commitRecord(new LogRecord.CloseRoom(roomId, canAppendToFeed()), effective -> {
+    private void closeRoom(String roomId, boolean deletes, @Nullable String writeId, Consumer<HostReply> reply) {
+        primary.commitRecord(wrapRecord(writeId, new LogRecord.CloseRoom(roomId, canAppendToFeed())), effective -> {
             if (effective) {
                 playerEraser.invalidateProgress(roomId);
             }
@@ -280,7 +314,7 @@ public final class RoomCommands {
             } else if (!room.isClosed()) {
                 reply.accept(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
             } else if (deletes) {
-                deleteClosedRoom(roomId, () -> reply.accept(DONE));
+                deleteClosedRoom(roomId, writeId, () -> reply.accept(DONE));
             } else {
                 removeAllMembers(roomId, () -> reply.accept(DONE));
             }
@@ -288,10 +322,12 @@ public final class RoomCommands {
     }
 
     /** A closed room admits nobody, so no record of its players can follow the deletion. */
-    private void deleteClosedRoom(String roomId, Runnable completion) {
+    private void deleteClosedRoom(String roomId, @Nullable String writeId, Runnable completion) {
         removeAllMembers(
                 roomId,
-                () -> primary.commitRecord(new LogRecord.DeleteRoom(roomId, canAppendToFeed()), _ -> completion.run()));
+                () -> primary.commitRecord(
+                        wrapRecord(writeId, new LogRecord.DeleteRoom(roomId, canAppendToFeed())),
+                        _ -> completion.run()));
     }
 
     /** Takes one commit for each step, so that other rooms do not wait for a large one. */
@@ -309,7 +345,7 @@ public final class RoomCommands {
             primary.commitRecord(new LogRecord.ExpireRoom(expiry), expired -> {
                 Room room = state.findRoom(expiry.roomId());
                 if (expired) {
-                    deleteClosedRoom(expiry.roomId(), () -> {});
+                    deleteClosedRoom(expiry.roomId(), null, () -> {});
                 } else if (room != null && room.isClosed()) {
                     removeAllMembers(room.getId(), () -> {});
                 }

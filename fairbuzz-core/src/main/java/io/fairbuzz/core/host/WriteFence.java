@@ -1,6 +1,7 @@
 package io.fairbuzz.core.host;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 
 /**
@@ -8,15 +9,37 @@ import java.util.SequencedMap;
  * its target has had no other since. Nothing is stored, because a new term invalidates every token. Not thread-safe.
  */
 public final class WriteFence {
-    static final int MAX_TARGET_COUNT = 4_096;
+    static final int MAX_TARGET_COUNT = 16_384;
+
+    /** An {@code exclusive} write conflicts with every other to its target. Shared writes commute with each other. */
+    private record Access(String target, boolean exclusive) {}
+
+    private static final class WriteTable {
+        /** By target, the {@link #writeCount} after its last write; oldest first. */
+        private final SequencedMap<String, Long> lastWrites = new LinkedHashMap<>();
+
+        /** Stands in for the last write of every target that {@link #lastWrites} lacks. */
+        private long lastEvictedWrite;
+
+        long getLastWrite(String target) {
+            return lastWrites.getOrDefault(target, lastEvictedWrite);
+        }
+
+        void recordWrite(String target, long writeCount) {
+            lastWrites.putLast(target, writeCount);
+            if (lastWrites.size() > MAX_TARGET_COUNT) {
+                lastEvictedWrite = lastWrites.pollFirstEntry().getValue();
+            }
+        }
+    }
 
     private final long term;
-    /** By target, the {@link #writeCount} after its last write; oldest first. */
-    private final SequencedMap<String, Long> lastWrites = new LinkedHashMap<>();
+    private final WriteTable exclusiveWrites = new WriteTable();
+
+    /** Separate, so that the evictions of a burst of invitations do not make its own tokens stale. */
+    private final WriteTable sharedWrites = new WriteTable();
 
     private long writeCount;
-    /** Stands in for the last write of every target that {@link #lastWrites} lacks. */
-    private long lastEvictedWrite;
 
     public WriteFence(long term) {
         this.term = term;
@@ -28,41 +51,65 @@ public final class WriteFence {
 
     /** Returns false if {@code token} is stale for {@code target}, and otherwise records the write. */
     public boolean admitWrite(FencingToken token, String target) {
-        if (!isCurrent(token, target)) {
-            return false;
-        }
-        lastWrites.putLast(target, ++writeCount);
-        if (lastWrites.size() > MAX_TARGET_COUNT) {
-            lastEvictedWrite = lastWrites.pollFirstEntry().getValue();
-        }
-        return true;
+        return admitAccesses(token, List.of(new Access(target, true)));
     }
 
     /** Like {@link #admitWrite}. A command counts even if the state then refuses it, so that no earlier attempt can follow the refusal. */
     public boolean admitCommand(FencingToken token, HostRequest command) {
+        return admitCommands(token, List.of(command));
+    }
+
+    /** Admits all of {@code commands} or none. */
+    public boolean admitCommands(FencingToken token, List<HostRequest> commands) {
+        return admitAccesses(
+                token,
+                commands.stream()
+                        .flatMap(command -> listAccesses(command).stream())
+                        .toList());
+    }
+
+    private boolean admitAccesses(FencingToken token, List<Access> accesses) {
+        if (!accesses.stream().allMatch(access -> isCurrent(token, access))) {
+            return false;
+        }
+        for (Access access : accesses) {
+            (access.exclusive() ? exclusiveWrites : sharedWrites).recordWrite(access.target(), ++writeCount);
+        }
+        return true;
+    }
+
+    private boolean isCurrent(FencingToken token, Access access) {
+        return token.term() == term
+                && token.writeCount() <= writeCount
+                && token.writeCount() >= exclusiveWrites.getLastWrite(access.target())
+                && (!access.exclusive() || token.writeCount() >= sharedWrites.getLastWrite(access.target()));
+    }
+
+    private static List<Access> listAccesses(HostRequest command) {
         return switch (command) {
-            case HostRequest.SetBan ban -> admitWrite(token, formatTarget(ban.roomId(), ban.playerId()));
-            case HostRequest.RemovePlayer remove -> admitWrite(token, formatTarget(remove.roomId(), remove.playerId()));
-            case HostRequest.ErasePlayer erase -> admitWrite(token, formatTarget(erase.roomId(), erase.playerId()));
-            case HostRequest.CloseRoom close -> admitWrite(token, close.roomId());
-            case HostRequest.DeleteRoom delete -> admitWrite(token, delete.roomId());
-            case HostRequest.AnnounceMedia media ->
-                media.roomIds().stream().allMatch(roomId -> admitWrite(token, roomId + "#media"));
-            // Invitations are not recorded: a few requests would evict every other target.
+            case HostRequest.SetBan ban -> List.of(createPlayerAccess(ban.roomId(), ban.playerId(), true));
+            case HostRequest.RemovePlayer remove ->
+                List.of(createPlayerAccess(remove.roomId(), remove.playerId(), true));
+            case HostRequest.ErasePlayer erase -> List.of(createPlayerAccess(erase.roomId(), erase.playerId(), true));
             case HostRequest.ReserveTokens reserve ->
                 reserve.invitedPlayerIds().stream()
-                        .allMatch(playerId -> isCurrent(token, formatTarget(reserve.roomId(), playerId)));
-            default -> true;
+                        .map(playerId -> createPlayerAccess(reserve.roomId(), playerId, false))
+                        .toList();
+            case HostRequest.CloseRoom close -> List.of(new Access(close.roomId(), true));
+            case HostRequest.DeleteRoom delete -> List.of(new Access(delete.roomId(), true));
+            case HostRequest.OpenQuestion open ->
+                List.of(new Access(open.roomId(), false), new Access(open.roomId() + "#" + open.question(), true));
+            case HostRequest.Judge judge ->
+                List.of(new Access(judge.roomId() + "#" + judge.question() + "/" + judge.playerId(), true));
+            case HostRequest.AnnounceMedia media ->
+                media.roomIds().stream()
+                        .map(roomId -> new Access(roomId + "#media", true))
+                        .toList();
+            default -> List.of();
         };
     }
 
-    private boolean isCurrent(FencingToken token, String target) {
-        return token.term() == term
-                && token.writeCount() <= writeCount
-                && token.writeCount() >= lastWrites.getOrDefault(target, lastEvictedWrite);
-    }
-
-    private static String formatTarget(String roomId, String playerId) {
-        return roomId + "/" + playerId;
+    private static Access createPlayerAccess(String roomId, String playerId, boolean exclusive) {
+        return new Access(roomId + "/" + playerId, exclusive);
     }
 }

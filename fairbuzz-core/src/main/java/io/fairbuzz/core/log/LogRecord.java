@@ -26,6 +26,11 @@ public sealed interface LogRecord extends Encodable {
         return NodeProtocol.VERSION_2;
     }
 
+    /** Returns the record inside an {@link IdentifiedWrite}, and otherwise this one. */
+    default LogRecord unwrapRecord() {
+        return this instanceof IdentifiedWrite write ? write.record() : this;
+    }
+
     /**
      * Creates the seat, or gives it to a new session.
      */
@@ -374,6 +379,37 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Applies {@code record}, and stores that outcome under {@code writeId} if it takes effect. */
+    record IdentifiedWrite(String writeId, LogRecord record) implements LogRecord {
+        /** Returns {@code record} itself if {@code writeId} is null. */
+        public static LogRecord wrapRecord(@Nullable String writeId, LogRecord record) {
+            return writeId == null ? record : new IdentifiedWrite(writeId, record);
+        }
+
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(71).writeHex(writeId).writeValue(record);
+        }
+    }
+
+    /** Stores {@code reason} as the outcome of {@code writeId}, unless that has one. */
+    record RefuseWrite(String writeId, String reason) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(72).writeHex(writeId).writeString(reason);
+        }
+    }
+
     static LogRecord read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
@@ -414,6 +450,8 @@ public sealed interface LogRecord extends Encodable {
             case 60 -> new StartPlayerErasure(reader.readString(), reader.readString());
             case 61 -> new ContinuePlayerErasure(reader.readString(), reader.readString());
             case 70 -> new AnnounceMedia(reader.readString(), reader.readList(BinaryReader::readString));
+            case 71 -> new IdentifiedWrite(reader.readHex(), read(reader));
+            case 72 -> new RefuseWrite(reader.readHex(), reader.readString());
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

@@ -6,6 +6,7 @@ import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomHeader;
 import io.fairbuzz.core.archive.RosterStore;
 import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.archive.WriteOutcomeStore;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.RefusalReason;
@@ -113,6 +114,15 @@ public final class ShardState {
                 archive.getRosterMigration().applyPage(migrate.page(), this::hasSeat);
                 yield true;
             }
+            case LogRecord.IdentifiedWrite write -> {
+                boolean effective = applyRecord(write.record(), ranker);
+                if (effective) {
+                    archive.getWriteOutcomes().addOutcome(write.writeId(), WriteOutcomeStore.APPLIED);
+                }
+                yield effective;
+            }
+            case LogRecord.RefuseWrite refusal ->
+                archive.getWriteOutcomes().addOutcome(refusal.writeId(), refusal.reason());
             case LogRecord.ClaimRoomId claim -> lifecycle.claimRoomId(claim);
             case LogRecord.InvitePlayers invite ->
                 updateRoster(

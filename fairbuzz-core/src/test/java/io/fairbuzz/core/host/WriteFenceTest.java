@@ -25,6 +25,17 @@ class WriteFenceTest {
     }
 
     @Test
+    void invitationsFenceARemovalButNotEachOther() {
+        for (int index = 0; index <= WriteFence.MAX_TARGET_COUNT; index++) {
+            assertThat(fence.admitCommand(
+                            earlyToken, new HostRequest.ReserveTokens("r", 2, List.of("p" + index, "ana"))))
+                    .isTrue();
+        }
+        assertThat(fence.admitCommand(earlyToken, new HostRequest.RemovePlayer("r", "ana")))
+                .isFalse();
+    }
+
+    @Test
     void admitsOneAttemptToCloseOrDeleteForEachToken() {
         assertThat(fence.admitCommand(earlyToken, new HostRequest.CloseRoom("r")))
                 .isTrue();

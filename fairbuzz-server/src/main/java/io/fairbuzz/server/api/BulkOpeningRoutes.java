@@ -40,11 +40,12 @@ final class BulkOpeningRoutes {
     private CompletableFuture<FullHttpResponse> openQuestions(ApiRequest request) {
         RequestDecoder.BulkOpening opening = RequestDecoder.decodeBulkOpening(request.body());
         Map<QuestionId, BulkOpenResult> results = new ConcurrentHashMap<>();
-        CompletableFuture<?>[] calls = opening.questions().stream()
-                .collect(Collectors.groupingBy(question -> RoomIds.parseShard(question.roomId())))
-                .entrySet()
-                .stream()
+        Map<Integer, List<QuestionId>> questionsByShard = opening.questions().stream()
+                .collect(Collectors.groupingBy(question -> RoomIds.parseShard(question.roomId())));
+        FencedWrites.checkTokenScope(request, questionsByShard.size());
+        CompletableFuture<?>[] calls = questionsByShard.entrySet().stream()
                 .map(entry -> openInShard(
+                                request,
                                 entry.getKey(),
                                 new HostRequest.OpenQuestions(
                                         entry.getValue(), opening.settings(), opening.allowlists()))
@@ -61,8 +62,8 @@ final class BulkOpeningRoutes {
     }
 
     private CompletableFuture<Map<QuestionId, BulkOpenResult>> openInShard(
-            int shard, HostRequest.OpenQuestions request) {
-        return shards.callRooms(shard, request).handle((reply, failure) -> {
+            ApiRequest apiRequest, int shard, HostRequest.OpenQuestions request) {
+        return shards.callRooms(apiRequest, shard, request).handle((reply, failure) -> {
             Map<QuestionId, BulkOpenResult> results = new HashMap<>();
             for (int index = 0; index < request.questions().size(); index++) {
                 QuestionId question = request.questions().get(index);

@@ -3,12 +3,15 @@ package io.fairbuzz.server.api;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.host.FencingTokenResponse;
+import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,35 +20,51 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends writes through one leader's {@link io.fairbuzz.core.host.WriteFence}. For a request without the parameter
  * {@code fencing_token}, it takes a token and then checks that the client still waits. So that token, too, precedes
- * whatever the client does after abandoning the request.
+ * whatever the client does after abandoning the request. For one without {@code idempotency_key}, it generates a key,
+ * which covers the node's own attempts.
  */
 record FencedWrites(ClusterView cluster, Supplier<CompletableFuture<FencingToken>> tokenSource) {
     private static final String PARAMETER = "fencing_token";
+    private static final String KEY_PARAMETER = "idempotency_key";
     private static final Pattern TOKEN_FORMAT = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
     private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     @FunctionalInterface
     interface Write<T> {
         /** The result is empty if {@code token} is stale. A null {@code token} makes the write unconditional. */
-        CompletableFuture<Optional<T>> sendWrite(@Nullable FencingToken token);
+        CompletableFuture<Optional<T>> sendWrite(@Nullable FencingToken token, @Nullable String idempotencyKey);
     }
 
     CompletableFuture<FullHttpResponse> serveToken() {
         CompletableFuture<FencingTokenResponse> document = isSupported()
-                ? tokenSource
-                        .get()
-                        .thenApply(token -> new FencingTokenResponse(token.term() + "-" + token.writeCount()))
+                ? readToken().thenApply(FencingTokenResponse::new)
                 : CompletableFuture.completedFuture(new FencingTokenResponse(null));
         return document.thenApply(body -> Responses.createJson(HttpResponseStatus.OK, body));
+    }
+
+    /** Returns a value for the parameter {@code fencing_token}. */
+    CompletableFuture<String> readToken() {
+        return tokenSource.get().thenApply(token -> token.term() + "-" + token.writeCount());
+    }
+
+    /** A token is valid in one shard only, so a request for {@code shardCount > 1} shards must have none. */
+    static void checkTokenScope(ApiRequest request, int shardCount) {
+        String token = request.findQueryParameter(PARAMETER);
+        if (token != null && shardCount > 1) {
+            throw ApiException.createFieldError(
+                    PARAMETER, "absent unless all rooms are in one group of POST /v1/fencing-tokens", token);
+        }
     }
 
     /** Must be called on the thread of the request's handler. */
     <T> CompletableFuture<T> submitWrite(ApiRequest request, Write<T> write) {
         FencingToken token = parseToken(request.findQueryParameter(PARAMETER));
+        String key = selectKey(request.findQueryParameter(KEY_PARAMETER));
         if (token == null && isSupported()) {
-            return submitWithNewToken(write, Cancellation.getCurrent(), System.nanoTime());
+            return submitWithNewToken(
+                    newToken -> write.sendWrite(newToken, key), Cancellation.getCurrent(), System.nanoTime());
         }
-        return write.sendWrite(token)
+        return write.sendWrite(token, key)
                 .thenApply(
                         result -> result.orElseThrow(
                                 () -> new ApiException(
@@ -53,7 +72,8 @@ record FencedWrites(ClusterView cluster, Supplier<CompletableFuture<FencingToken
                                         "another write or a failover followed this fencing_token; an earlier attempt may have taken effect, but this one had none")));
     }
 
-    private <T> CompletableFuture<T> submitWithNewToken(Write<T> write, Cancellation cancellation, long startNanos) {
+    private <T> CompletableFuture<T> submitWithNewToken(
+            Function<FencingToken, CompletableFuture<Optional<T>>> write, Cancellation cancellation, long startNanos) {
         if (System.nanoTime() - startNanos > RETRY_TIMEOUT_NANOS) {
             throw new ApiException(
                     ErrorCode.UNAVAILABLE,
@@ -61,9 +81,20 @@ record FencedWrites(ClusterView cluster, Supplier<CompletableFuture<FencingToken
         }
         return tokenSource
                 .get()
-                .thenCompose(token -> cancellation.confirmConnected().thenCompose(_ -> write.sendWrite(token)))
+                .thenCompose(token -> cancellation.confirmConnected().thenCompose(_ -> write.apply(token)))
                 .thenCompose(result -> result.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> submitWithNewToken(write, cancellation, startNanos)));
+    }
+
+    /** Returns null until every member can store a key. */
+    private @Nullable String selectKey(@Nullable String clientKey) {
+        if (clientKey != null && !HostLimits.isValidName(clientKey)) {
+            throw ApiException.createFieldError(KEY_PARAMETER, RequestDecoder.NAME_REQUIREMENT, clientKey);
+        }
+        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_4) {
+            return null;
+        }
+        return clientKey == null ? UUID.randomUUID().toString() : clientKey;
     }
 
     private boolean isSupported() {

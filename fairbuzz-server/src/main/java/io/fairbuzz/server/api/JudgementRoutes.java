@@ -43,7 +43,8 @@ final class JudgementRoutes {
     private CompletableFuture<FullHttpResponse> addJudgement(ApiRequest request, @Nullable String playerId) {
         HostRequest.Judge judge = new HostRequest.Judge(
                 getRoomId(request), parseQuestion(request), playerId, RequestDecoder.decodeReason(request.body()));
-        CompletableFuture<HostReply.Judged> submitted = submitJudgement(judge);
+        CompletableFuture<HostReply.Judged> submitted =
+                shards.callFenced(request, judge).thenApply(HostReply.Judged.class::cast);
         return submitted
                 .thenCompose(judged -> playerId == null && judged.digest() == null ? awaitVoidRuling(judge) : submitted)
                 .thenCombineAsync(
@@ -64,12 +65,8 @@ final class JudgementRoutes {
                     if (reply instanceof HostReply.Pending) {
                         throw ShardCalls.createRoomError(HostReply.Reason.UNAVAILABLE, judge.roomId());
                     }
-                    return submitJudgement(judge);
+                    return shards.callRoom(judge.roomId(), judge).thenApply(HostReply.Judged.class::cast);
                 });
-    }
-
-    private CompletableFuture<HostReply.Judged> submitJudgement(HostRequest.Judge judge) {
-        return shards.callRoom(judge.roomId(), judge).thenApply(HostReply.Judged.class::cast);
     }
 
     private CompletableFuture<FullHttpResponse> getOutcome(ApiRequest request) {

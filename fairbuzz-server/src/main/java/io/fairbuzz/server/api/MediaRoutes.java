@@ -8,6 +8,7 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.protocol.host.BulkMediaResponse;
 import io.fairbuzz.protocol.host.BulkMediaResponse.Failure;
+import io.fairbuzz.protocol.host.FencingGroups;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.Problem;
 import io.fairbuzz.protocol.host.RoomMedia;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -44,7 +46,8 @@ final class MediaRoutes {
         return List.of(
                 new Route(HttpMethod.GET, MEDIA_PATH, Access.READ, this::getMedia),
                 new Route(HttpMethod.PUT, MEDIA_PATH, Access.WRITE, this::announceToRoom),
-                new Route(HttpMethod.POST, "/v1/media", Access.WRITE, this::announceToRooms));
+                new Route(HttpMethod.POST, "/v1/media", Access.WRITE, this::announceToRooms),
+                new Route(HttpMethod.POST, "/v1/fencing-tokens", Access.WRITE, this::listFencingGroups));
     }
 
     private CompletableFuture<FullHttpResponse> getMedia(ApiRequest request) {
@@ -76,18 +79,12 @@ final class MediaRoutes {
 
     private CompletableFuture<FullHttpResponse> announceToRooms(ApiRequest request) {
         JsonFields fields = JsonFields.parseBody(request.body(), List.of("room_ids", "urls"));
-        List<String> roomIds =
-                fields.requireStrings("room_ids", HostLimits.MAX_BULK_ROOM_COUNT, HostLimits::isValidName, "a room ID");
+        Collection<List<String>> groups = decodeRoomGroups(fields);
         List<String> urls = decodeUrls(fields);
-        String token = request.findQueryParameter("fencing_token");
-        if (token != null) {
-            throw ApiException.createFieldError("fencing_token", "absent from a request for several rooms", token);
-        }
-        List<CompletableFuture<List<Failure>>> calls =
-                roomIds.stream().distinct().collect(Collectors.groupingBy(RoomIds::parseShard)).values().stream()
-                        .map(shardRoomIds ->
-                                announceInShard(request, new HostRequest.AnnounceMedia(shardRoomIds, urls)))
-                        .toList();
+        FencedWrites.checkTokenScope(request, groups.size());
+        List<CompletableFuture<List<Failure>>> calls = groups.stream()
+                .map(shardRoomIds -> announceInShard(request, new HostRequest.AnnounceMedia(shardRoomIds, urls)))
+                .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(
                         _ -> Responses.createJson(
@@ -96,6 +93,31 @@ final class MediaRoutes {
                                         .flatMap(call -> call.join().stream())
                                         .toList())),
                         workers);
+    }
+
+    private CompletableFuture<FullHttpResponse> listFencingGroups(ApiRequest request) {
+        List<CompletableFuture<FencingGroups.Group>> calls =
+                decodeRoomGroups(JsonFields.parseBody(request.body(), List.of("room_ids"))).stream()
+                        .map(shards::readFencingGroup)
+                        .toList();
+        return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(
+                        _ -> Responses.createJson(
+                                HttpResponseStatus.OK,
+                                new FencingGroups(calls.stream()
+                                        .map(CompletableFuture::join)
+                                        .toList())),
+                        workers);
+    }
+
+    /** Returns the distinct room IDs of each shard. */
+    private static Collection<List<String>> decodeRoomGroups(JsonFields fields) {
+        return fields
+                .requireStrings("room_ids", HostLimits.MAX_BULK_ROOM_COUNT, HostLimits::isValidName, "a room ID")
+                .stream()
+                .distinct()
+                .collect(Collectors.groupingBy(RoomIds::parseShard))
+                .values();
     }
 
     private CompletableFuture<List<Failure>> announceInShard(ApiRequest request, HostRequest.AnnounceMedia command) {

@@ -52,7 +52,7 @@ final class PlayerRoutes {
                         HttpMethod.GET,
                         ROOM_PATH + "/fencing-token",
                         Access.READ,
-                        request -> shards.createFencedWrites(getRoomId(request)).serveToken()),
+                        request -> shards.serveFencingToken(getRoomId(request))),
                 new Route(HttpMethod.GET, ROOM_PATH + "/players", Access.READ, this::listPlayers),
                 new Route(HttpMethod.DELETE, ROOM_PATH + "/players/{player_id}", Access.WRITE, this::removePlayer),
                 new Route(HttpMethod.POST, ROOM_PATH + "/players/{player_id}/erase", Access.WRITE, this::erasePlayer),

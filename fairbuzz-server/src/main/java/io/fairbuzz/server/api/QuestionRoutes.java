@@ -57,7 +57,7 @@ final class QuestionRoutes {
         String roomId = request.getPathParameter("room_id");
         QuestionSettings settings = RequestDecoder.decodeQuestion(request.body());
         int question = parseQuestion(request, ErrorCode.QUESTION_OUT_OF_ORDER);
-        return shards.callRoom(roomId, new HostRequest.OpenQuestion(roomId, question, settings))
+        return shards.callFenced(request, roomId, new HostRequest.OpenQuestion(roomId, question, settings))
                 .thenApply(reply -> Responses.createJson(
                         ((HostReply.Created) reply).retry() ? HttpResponseStatus.OK : HttpResponseStatus.CREATED,
                         new OpenedQuestion(roomId, question)));

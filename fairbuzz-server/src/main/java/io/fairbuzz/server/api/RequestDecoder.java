@@ -33,7 +33,7 @@ final class RequestDecoder {
             "excluded_players",
             ALLOWED_PLAYERS);
 
-    private static final String NAME_REQUIREMENT =
+    static final String NAME_REQUIREMENT =
             "a string of 1 to " + HostLimits.MAX_NAME_BYTES + " bytes of UTF-8 without control characters";
     private static final long MICROS_PER_MILLI = 1_000;
 

@@ -37,7 +37,7 @@ final class SchedulingShardClient implements ShardClient {
     public CompletableFuture<HostReply> sendRequest(int shard, HostRequest request) {
         Cancellation cancellation = Cancellation.getCurrent();
         Supplier<CompletableFuture<HostReply>> send = () -> client.sendRequest(shard, request);
-        return switch (request instanceof HostRequest.Fenced fenced ? fenced.command() : request) {
+        return switch (request.unwrapCommand()) {
             case HostRequest.GetRuling read ->
                 readRuling(shard, read, page -> client.sendRequest(shard, page), cancellation);
             case HostRequest.GetFeed read -> readFeed(shard, read, cancellation);

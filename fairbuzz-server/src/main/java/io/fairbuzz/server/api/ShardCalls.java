@@ -6,6 +6,7 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedQuestion;
 import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.model.RoomIds;
+import io.fairbuzz.protocol.host.FencingGroups;
 import io.fairbuzz.server.cluster.ClusterAdmin;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.shard.ShardClient;
@@ -14,8 +15,10 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Sends requests to shards. A {@link HostReply.Failure} fails the returned future with an {@link ApiException}. */
 final class ShardCalls {
@@ -33,27 +36,60 @@ final class ShardCalls {
         return callShard(RoomIds.parseShard(roomId), request, ErrorCode.ROOM_NOT_FOUND, describeRoom(roomId));
     }
 
-    FencedWrites createFencedWrites(String roomId) {
-        return new FencedWrites(
-                cluster,
-                () -> callRoom(roomId, new HostRequest.GetFencingToken())
-                        .thenApply(reply -> ((HostReply.FencingTokenIssued) reply).token()));
+    /** Fails like any other read if the room is deleted or does not exist. */
+    CompletableFuture<FullHttpResponse> serveFencingToken(String roomId) {
+        return callRoom(roomId, new HostRequest.GetRoom(roomId))
+                .thenCompose(_ ->
+                        createFencedWrites(request -> callRoom(roomId, request)).serveToken());
     }
 
-    /** Like {@link #callRoom}, for a {@code command} that must not take effect after a later one. */
+    /** {@code roomIds} must share a shard. The group has no token if that shard does not exist, or during an upgrade. */
+    CompletableFuture<FencingGroups.Group> readFencingGroup(List<String> roomIds) {
+        int shard = RoomIds.parseShard(roomIds.getFirst());
+        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_4
+                || shard < 0
+                || cluster.getReplicas(shard).isEmpty()) {
+            return CompletableFuture.completedFuture(new FencingGroups.Group(roomIds, null));
+        }
+        return createFencedWrites(request -> callShard(shard, request))
+                .readToken()
+                .thenApply(token -> new FencingGroups.Group(roomIds, token));
+    }
+
+    /** Like {@link #callRoom}, for a {@code command} that must not take effect twice, or after a later one. */
     CompletableFuture<HostReply> callFenced(ApiRequest request, HostRequest command) {
         return callFenced(request, RouteParameters.getRoomId(request), command);
     }
 
     /** For a request without a room in its path. {@code roomId} selects the shard. */
     CompletableFuture<HostReply> callFenced(ApiRequest request, String roomId, HostRequest command) {
-        return createFencedWrites(roomId)
+        return submitFenced(request, command, part -> callRoom(roomId, part));
+    }
+
+    private CompletableFuture<HostReply> submitFenced(
+            ApiRequest request, HostRequest command, Function<HostRequest, CompletableFuture<HostReply>> sender) {
+        // Release 0.3.0 does not fence these, and would not count a fenced opening against its heap budget.
+        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_4
+                && (command instanceof HostRequest.OpenQuestion
+                        || command instanceof HostRequest.OpenQuestions
+                        || command instanceof HostRequest.Judge)) {
+            return sender.apply(command);
+        }
+        return createFencedWrites(sender)
                 .submitWrite(
                         request,
-                        token -> callRoom(roomId, token == null ? command : new HostRequest.Fenced(token, command))
+                        (token, key) -> sender.apply(
+                                        token == null ? command : new HostRequest.Fenced(token, command, key))
                                 .thenApply(reply -> reply instanceof HostReply.FencingTokenStale
                                         ? Optional.empty()
                                         : Optional.of(reply)));
+    }
+
+    private FencedWrites createFencedWrites(Function<HostRequest, CompletableFuture<HostReply>> sender) {
+        return new FencedWrites(
+                cluster,
+                () -> sender.apply(new HostRequest.GetFencingToken())
+                        .thenApply(reply -> ((HostReply.FencingTokenIssued) reply).token()));
     }
 
     /** Responds with 204 once {@code command} is durable. */
@@ -72,6 +108,12 @@ final class ShardCalls {
     CompletableFuture<HostReply> callFeed(String partitionId, int shard, HostRequest request) {
         return callShard(
                 shard, request, ErrorCode.FEED_NOT_FOUND, "feed id=" + ApiException.truncateValue(partitionId));
+    }
+
+    /** Like {@link #callFenced}, through {@link #callRooms(int, HostRequest)}. */
+    CompletableFuture<HostReply> callRooms(ApiRequest request, int shard, HostRequest command) {
+        return CompletableFuture.completedFuture(command)
+                .thenCompose(_ -> submitFenced(request, command, part -> callRooms(shard, part)));
     }
 
     /** Sends one request about several rooms to their shard, which is negative for malformed room IDs. Never throws. */

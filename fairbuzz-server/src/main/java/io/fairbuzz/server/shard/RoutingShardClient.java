@@ -142,6 +142,28 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
     }
 
     /**
+     * Replaces with {@link #UNAVAILABLE} a reply that an earlier attempt of the same call may have caused: "it existed
+     * before", or "this request had no effect". Only the host's own retry may be told so.
+     */
+    static HostReply maskAmbiguousReply(HostRequest request, HostReply reply) {
+        HostRequest command = request.unwrapCommand();
+        return switch (reply) {
+            case HostReply.FencingTokenStale _
+            when request instanceof HostRequest.Fenced fenced && fenced.idempotencyKey() == null -> UNAVAILABLE;
+            case HostReply.Created created
+            when created.retry()
+                    && (command instanceof HostRequest.OpenQuestion || command instanceof HostRequest.OpenQuestions) ->
+                UNAVAILABLE;
+            case HostReply.Judged judged when judged.retry() -> UNAVAILABLE;
+            case HostReply.Replies bulk ->
+                new HostReply.Replies(bulk.replies().stream()
+                        .map(element -> maskAmbiguousReply(request, element))
+                        .toList());
+            default -> reply;
+        };
+    }
+
+    /**
      * One request with its retries. Attempts are sequential, except that an overdue command stays pending while the other
      * replicas are tried: its node may be paused, or may be a primary whose disks are slow.
      */
@@ -234,12 +256,7 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
             if (HostQueries.needsPrimary(request) || mayHaveTakenEffect) {
                 responsiveNodes.put(shard, nodeId);
             }
-            // An earlier attempt of this very call may have opened the question. Only the host's own retry may be told
-            // so.
-            boolean ambiguous = mayHaveTakenEffect
-                    && request instanceof HostRequest.OpenQuestion
-                    && reply.equals(new HostReply.Created(true));
-            result.complete(ambiguous ? UNAVAILABLE : reply);
+            result.complete(mayHaveTakenEffect ? maskAmbiguousReply(request, reply) : reply);
         }
 
         private long getElapsedMillis() {

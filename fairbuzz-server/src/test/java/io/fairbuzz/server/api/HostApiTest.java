@@ -194,7 +194,9 @@ class HostApiTest {
         assertThat(server.shardRequests).isEmpty();
 
         server.cluster.raiseProtocolVersion();
-        assertThat(server.call("PUT", QUESTION_PATH, body).statusCode()).isEqualTo(201);
+        assertThat(server.call("PUT", QUESTION_PATH + "?fencing_token=1-0", body)
+                        .statusCode())
+                .isEqualTo(201);
     }
 
     @Test

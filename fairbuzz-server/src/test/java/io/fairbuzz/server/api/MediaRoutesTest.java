@@ -33,10 +33,10 @@ class MediaRoutesTest {
         server.cluster.raiseProtocolVersion();
         server.shard = request -> CompletableFuture.completedFuture(
                 switch (request) {
-                    case HostRequest.Fenced(FencingToken _, HostRequest.AnnounceMedia media)
+                    case HostRequest.Fenced(FencingToken _, HostRequest.AnnounceMedia media, String _)
                     when media.roomIds().contains(UNAVAILABLE_ROOM_ID) ->
                         new HostReply.Failure(HostReply.Reason.UNAVAILABLE);
-                    case HostRequest.Fenced(FencingToken _, HostRequest.AnnounceMedia media) ->
+                    case HostRequest.Fenced(FencingToken _, HostRequest.AnnounceMedia media, String _) ->
                         new HostReply.Replies(media.roomIds().stream()
                                 .<HostReply>map(roomId -> roomId.equals(CLOSED_ROOM_ID)
                                         ? new HostReply.Failure(HostReply.Reason.ROOM_CLOSED)
@@ -50,12 +50,12 @@ class MediaRoutesTest {
 
     @Test
     void announcesToOneRoomAndReadsTheList() throws Exception {
-        assertThat(server.call("PUT", ROOM_PATH + "/media", encodeRequest(null, URLS))
+        assertThat(server.call("PUT", ROOM_PATH + "/media?idempotency_key=k", encodeRequest(null, URLS))
                         .statusCode())
                 .isEqualTo(204);
         assertThat(server.shardRequests)
                 .contains(new HostRequest.Fenced(
-                        new FencingToken(1, 0), new HostRequest.AnnounceMedia(List.of(ROOM_ID), URLS)));
+                        new FencingToken(1, 0), new HostRequest.AnnounceMedia(List.of(ROOM_ID), URLS), "k"));
         assertThat(server.call("GET", ROOM_PATH + "/media", "").body())
                 .contains(URLS)
                 .contains("\"revision\":3");
