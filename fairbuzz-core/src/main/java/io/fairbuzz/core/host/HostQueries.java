@@ -122,7 +122,16 @@ public final class HostQueries {
         };
     }
 
+    /** A read on another thread can see part of a record. If the room changed meanwhile, the shard's thread repeats it. */
     private QueryStep withRoom(String roomId, Function<Room, QueryStep> query) {
+        long changeCount = state.getRoomChanges().getChangeCount();
+        return startRoomQuery(roomId, query)
+                .finishOnShardThread(reply -> state.getRoomChanges().hasChangedSince(roomId, changeCount)
+                        ? startRoomQuery(roomId, query).runToCompletion()
+                        : reply);
+    }
+
+    private QueryStep startRoomQuery(String roomId, Function<Room, QueryStep> query) {
         Room room = state.findRoom(roomId);
         return room == null ? new QueryStep.Done(createNotFound(roomId)) : query.apply(room);
     }

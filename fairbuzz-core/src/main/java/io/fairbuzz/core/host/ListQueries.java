@@ -13,11 +13,12 @@ import io.fairbuzz.core.log.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The paged lists. On the shard's thread each does at most one hash lookup for each item of the page. */
+/** The paged lists. On the shard's thread each does at most one hash lookup for each item of the page, unless its room changes meanwhile. */
 final class ListQueries {
     /** A page of questions ends with the one that reaches this size. */
     private static final int QUESTION_PAGE_BYTES = 1 << 20;
@@ -37,13 +38,15 @@ final class ListQueries {
     }
 
     QueryStep listRooms(HostRequest.ListRooms request) {
+        long changeCount = state.getRoomChanges().getChangeCount();
         return new QueryStep.ReadArchive(() -> {
             Map<String, RoomHeader> headers =
                     archive.getRooms().listHeaders(request.afterRoomId(), request.limit() + 1);
             return new QueryStep.ReadState(() -> new QueryStep.Done(new HostReply.RoomList(
                     headers.entrySet().stream()
                             .limit(request.limit())
-                            .map(entry -> describeRoom(entry.getKey(), entry.getValue()))
+                            .map(entry -> describeRoom(
+                                    entry.getKey(), refreshHeader(entry.getKey(), entry.getValue(), changeCount)))
                             .toList(),
                     headers.size() > request.limit())));
         });
@@ -139,6 +142,13 @@ final class ListQueries {
                                 questionAges.applyAsLong(room.getId())),
                         null,
                         false);
+    }
+
+    /** A ruling after the scan can have moved the room's last question from the live state to its header. */
+    private RoomHeader refreshHeader(String roomId, RoomHeader scanned, long changeCount) {
+        return state.getRoomChanges().hasChangedSince(roomId, changeCount)
+                ? Objects.requireNonNullElse(archive.getRooms().findHeader(roomId), scanned)
+                : scanned;
     }
 
     private ListedRoom describeRoom(String roomId, RoomHeader header) {

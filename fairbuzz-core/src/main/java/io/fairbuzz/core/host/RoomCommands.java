@@ -189,11 +189,14 @@ public final class RoomCommands {
         return new HostReply.TokensReserved(issuedCount);
     }
 
-    /** Replaces {@code record} with one without effect if its room is deleted, because nothing would erase it from the log. */
+    /**
+     * Replaces {@code record} with one without effect if its room is closed or deleted, because nothing would erase it from the
+     * log after the deletion, which may be pending.
+     */
     public LogRecord omitIfDeleted(String roomId, LogRecord record) {
-        return state.findLiveRoom(roomId) == null && archive.getRooms().isDeleted(roomId)
-                ? new LogRecord.ConfirmLeadership()
-                : record;
+        Room room = state.findRoom(roomId);
+        boolean isFinal = room == null ? archive.getRooms().isDeleted(roomId) : room.isClosed();
+        return isFinal ? new LogRecord.ConfirmLeadership() : record;
     }
 
     private void commitRoomRecord(String roomId, LogRecord record, Consumer<Boolean> completion) {

@@ -33,6 +33,7 @@ public final class ShardState {
     private final RoomLifecycle lifecycle;
     private final Judgements judgements;
     private final PlayerErasures erasures;
+    private final RoomChanges roomChanges = new RoomChanges();
 
     /** The rooms with a seat or an open question. All others exist only in the archive. */
     private final Map<String, Room> liveRooms = new LinkedHashMap<>();
@@ -84,6 +85,7 @@ public final class ShardState {
 
     /** Like {@link #applyRecord(LogRecord)}. Through {@code ranker}, the primary supplies the ranking that it has computed already. */
     public boolean applyRecord(LogRecord record, BiFunction<LogRecord.Ruling, Question, Ranking> ranker) {
+        roomChanges.observeRecord(record);
         return switch (record) {
             case LogRecord.CreateRoom create -> lifecycle.createRoom(create);
             case LogRecord.SeatPlayer seat -> updateRoom(seat.roomId(), room -> seatPlayer(room, seat));
@@ -207,6 +209,10 @@ public final class ShardState {
     /** Returns how many late winners this instance has appended to the feed. */
     public long getLateWinnerCount() {
         return feed.getLateWinnerCount();
+    }
+
+    public RoomChanges getRoomChanges() {
+        return roomChanges;
     }
 
     public Archive getArchive() {

@@ -7,7 +7,10 @@ import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedPlayer;
+import io.fairbuzz.core.log.LogEntry;
+import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.model.RoomSettings;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +101,22 @@ class PipelinedCommandTest {
         assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
         assertThat(ana.frames).containsExactly("welcome", "prompt 1");
         assertThat(listPlayers()).hasSize(1);
+    }
+
+    @Test
+    void aWriteBehindADeletionLeavesNothingInTheLog() {
+        List<LogRecord> records = new ArrayList<>();
+        shard.submitRequest(new HostRequest.CloseRoom(ROOM));
+        shard.commitListener = entry -> {
+            records.addAll(LogEntry.decode(entry).records());
+            shard.commitsHeld = records.size() == 1;
+        };
+        shard.submitRequest(new HostRequest.DeleteRoom(ROOM));
+        var reply = shard.submitRequest(new HostRequest.SetBan(ROOM, "ana", "personal data"));
+        releaseCommits();
+
+        assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.ROOM_DELETED));
+        assertThat(records).noneMatch(LogRecord.SetBan.class::isInstance);
     }
 
     private void createExpiringRoom() {

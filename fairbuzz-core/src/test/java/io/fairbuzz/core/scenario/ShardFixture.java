@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** One room on one replica with two gateways, a manual clock and a log whose commits can be held. Every packet passes through its codec. */
@@ -41,6 +42,7 @@ final class ShardFixture implements ReplicaEnvironment {
     /** How late the replica that {@link #failOver} elects hears of each commit. */
     long followerLagMillis;
 
+    Consumer<byte[]> commitListener = _ -> {};
     boolean quorumResponsive = true;
     List<String> silentReplicas = List.of();
     int maxSeatCount = Integer.MAX_VALUE;
@@ -51,7 +53,8 @@ final class ShardFixture implements ReplicaEnvironment {
     private final Queue<Runnable> packets = new ArrayDeque<>();
     private final Queue<Map.Entry<Long, Runnable>> timers = new PriorityQueue<>(Map.Entry.comparingByKey());
     private final Queue<byte[]> uncommitted = new ArrayDeque<>();
-    private final Archive archive = new Archive(new MemoryStore());
+    private final MemoryStore store = new MemoryStore();
+    private final Archive archive = new Archive(store);
     private ShardReplica replica = new ShardReplica(this, new ShardState(archive), false);
     private long term = 1;
     private long clockId;
@@ -202,6 +205,11 @@ final class ShardFixture implements ReplicaEnvironment {
         restartFromSnapshot();
     }
 
+    MemoryStore copySnapshot() {
+        replica.getState().saveLiveState();
+        return store.copy();
+    }
+
     void restartFromSnapshot() {
         clockId++;
         replica.getState().saveLiveState();
@@ -248,7 +256,9 @@ final class ShardFixture implements ReplicaEnvironment {
                 packets.remove().run();
             }
             while (!commitsHeld && !uncommitted.isEmpty()) {
-                replica.applyEntry(term, uncommitted.remove(), false, now + followerLagMillis * 1000);
+                byte[] entry = uncommitted.remove();
+                replica.applyEntry(term, entry, false, now + followerLagMillis * 1000);
+                commitListener.accept(entry);
             }
             if (deposed != null) {
                 selectSender("n1").flush();
