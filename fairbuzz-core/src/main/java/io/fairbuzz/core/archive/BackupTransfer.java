@@ -40,7 +40,8 @@ final class BackupTransfer {
             remainingRange = null;
             store.scan(scannedRange, value -> {
                 if (isDeleted(value.key())) {
-                    remainingRange = new KeyRange(ArchiveKeys.skipRoom(value.key()), range.end());
+                    byte[] nextKey = ArchiveKeys.skipRoom(value.key());
+                    remainingRange = range.contains(nextKey) ? new KeyRange(nextKey, range.end()) : null;
                     return false;
                 }
                 StoredValue converted = convert.apply(value);
