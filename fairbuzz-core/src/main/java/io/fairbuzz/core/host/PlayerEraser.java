@@ -132,7 +132,9 @@ final class PlayerEraser {
         // A late answer that has arrived is proposed by an earlier callback, and so precedes the first step.
         primary.removePlayer(request.roomId(), request.playerId(), false);
         LogRecord start = new LogRecord.StartPlayerErasure(request.roomId(), request.playerId());
-        primary.commitRecord(LogRecord.IdentifiedWrite.wrapRecord(writeId, start), _ -> {
+        // A request that joins an unfinished erasure needs a pass of its own, which its retry must not skip.
+        boolean startsPass = erasures.findErasure(request.roomId(), request.playerId()) == null;
+        primary.commitRecord(LogRecord.IdentifiedWrite.wrapRecord(startsPass ? writeId : null, start), _ -> {
             PlayerErasure erasure = erasures.findErasure(request.roomId(), request.playerId());
             if (erasure == null || erasure.nextQuestion() == 1) {
                 currentErasures.add(request);
@@ -177,7 +179,10 @@ final class PlayerEraser {
         if (currentErasures.remove(request) && erasures.findErasure(request.roomId(), request.playerId()) == null) {
             replyToAll.accept(new HostReply.Created(false));
         } else if (!replies.isEmpty()) {
-            submitRequest(request, null, replyToAll);
+            // The requests have had an effect, so they can no longer be refused.
+            HostReply refusal = new HostReply.Failure(HostReply.Reason.QUESTION_OPEN);
+            HostReply unfinished = new HostReply.Failure(HostReply.Reason.UNAVAILABLE);
+            submitRequest(request, null, result -> replyToAll.accept(result.equals(refusal) ? unfinished : result));
         }
     }
 }

@@ -66,6 +66,24 @@ class PlayerErasureTest {
     }
 
     @Test
+    void isNotRefusedOnceItHasTakenEffect() {
+        var settings = new QuestionSettings("1", 60_000_000, 0, null, null, List.of("erased"), "00");
+        for (int question = 1; question <= 200; question++) {
+            shard.openQuestion(question, settings);
+            shard.advanceMillis(30);
+        }
+        shard.joinPlayer(shard.gatewayA, "other");
+        var reply = shard.submitRequest(new HostRequest.ErasePlayer(ROOM, "erased"));
+        shard.commitsHeld = true;
+        shard.judgeQuestion(null);
+        shard.openQuestion(201, settings);
+        shard.commitsHeld = false;
+        shard.advanceMillis(500);
+
+        assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.UNAVAILABLE));
+    }
+
+    @Test
     void rewritesOfLargeListsArePaced() {
         List<String> excluded = Collections.nCopies(10_000, "erased");
         for (int question = 1; question <= 130; question++) {
