@@ -1,10 +1,7 @@
-# The Java clients rejected a prompt with a long number
+# A certificate with a long number could not be verified
 
-**Found by** a model tester of the player clients. After a prompt with 1,001 digits they reconnected without end, and a slower
-player won.
-
-**Cause.** The host API accepts a number as long as a prompt, but the frame parser kept Jackson's limit of 1,000 digits.
-
-**Fix.** Both use `HostLimits.MAX_PROMPT_BYTES`. A long integer is never converted.
-
-**Test.** `PlayerCodecTest.decodesTheLongestNumberAndNameOfAPrompt`.
+- **Found by** a model tester of the host API.
+- **Symptom.** `verify` rejected a genuine certificate whose prompt had 1,500 digits, or an exponent beyond 32 bits.
+- **Cause.** Nodes keep a prompt as text, but `verify` and the Java client parsed it with Jackson's default limits.
+- **Fix.** They accept numbers as long as a prompt, and keep one that `BigDecimal` cannot hold as a raw value.
+- **Test.** `VerifyCommandTest.acceptsAPromptWithAnyNumber`.

@@ -3,6 +3,7 @@ package io.fairbuzz.cli;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.Judgement;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.host.RulingReader;
 import io.fairbuzz.protocol.host.RulingVerifier;
@@ -16,11 +17,14 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.SignatureException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,7 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "verify",
         description =
-                "Checks the order, winner, digest and signature of exported rulings, offline. Exits 1 if any check fails.")
+                "Checks the order, winner, digest and signature of exported rulings, offline. Exits 1 if any check fails. Reports a certificate as SUPERSEDED if another of its question has more judgements.")
 final class VerifyCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
@@ -60,7 +64,7 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Option(
             names = "--print-certificates",
-            description = "Print the content of each valid certificate as a line of JSON.")
+            description = "Print the content of each valid certificate that no other supersedes, as a line of JSON.")
     private boolean printCertificates;
 
     @Spec
@@ -72,10 +76,23 @@ final class VerifyCommand implements Callable<Integer> {
     /** Reported after all input, because a certificate may follow its ruling. */
     private final List<CheckedRuling> checkedRulings = new ArrayList<>();
 
-    private final Map<String, String> signedDigestsByQuestion = new HashMap<>();
+    /** Reported after all input, because a later certificate may supersede an earlier one. */
+    private final List<CheckedCertificate> checkedCertificates = new ArrayList<>();
+
+    /** By question, a certificate with the most judgements. */
+    private final Map<String, CheckedCertificate> newestCertificates = new HashMap<>();
+
     private int failureCount;
 
     private record CheckedRuling(Ruling header, Optional<String> defect) {}
+
+    /** {@code judgedPlayerIds} has null for a void. {@code json} is null without {@code --print-certificates}. */
+    private record CheckedCertificate(
+            String question,
+            String digest,
+            List<@Nullable String> judgedPlayerIds,
+            String outcome,
+            @Nullable String json) {}
 
     @Override
     public Integer call() throws IOException {
@@ -94,6 +111,7 @@ final class VerifyCommand implements Callable<Integer> {
             }
         }
         verifyPages();
+        checkedCertificates.forEach(this::reportCertificate);
         checkedRulings.forEach(this::reportRuling);
         return failureCount == 0 ? 0 : 1;
     }
@@ -116,21 +134,45 @@ final class VerifyCommand implements Callable<Integer> {
         }
         try {
             Certificate content = signed.verify(keys);
-            String question = describeQuestion(content.roomId(), content.question());
-            signedDigestsByQuestion.put(question, content.digest());
-            Optional<String> mismatch = findDigestMismatch(content.digest());
-            if (mismatch.isPresent()) {
-                reportFailure("certificate " + question + ": " + mismatch.get());
-                return;
-            }
-            printLine("OK certificate " + question + " digest=" + content.digest() + " judgement_count="
-                    + content.judgements().size() + " voided=" + content.voided() + " current_winner="
-                    + content.winner() + (content.judgementsMayBeMissing() ? " judgements_may_be_missing=true" : ""));
-            if (printCertificates) {
-                spec.commandLine().getOut().println(new String(HostJson.encode(content), StandardCharsets.UTF_8));
-            }
+            CheckedCertificate checked = new CheckedCertificate(
+                    describeQuestion(content.roomId(), content.question()),
+                    content.digest(),
+                    content.judgements().stream()
+                            .<@Nullable String>map(Judgement::playerId)
+                            .toList(),
+                    "voided=" + content.voided() + " current_winner=" + content.winner()
+                            + (content.judgementsMayBeMissing() ? " judgements_may_be_missing=true" : ""),
+                    printCertificates ? new String(HostJson.encode(content), StandardCharsets.UTF_8) : null);
+            checkedCertificates.add(checked);
+            newestCertificates.merge(
+                    checked.question(),
+                    checked,
+                    BinaryOperator.maxBy(Comparator.comparingInt(
+                            other -> other.judgedPlayerIds().size())));
         } catch (SignatureException e) {
             reportFailure("certificate in " + file + ": " + e.getMessage());
+        }
+    }
+
+    private void reportCertificate(CheckedCertificate checked) {
+        CheckedCertificate newest = Objects.requireNonNull(newestCertificates.get(checked.question()));
+        int judgementCount = checked.judgedPlayerIds().size();
+        String subject = "certificate " + checked.question();
+        String details = " digest=" + checked.digest() + " judgement_count=" + judgementCount;
+        Optional<String> mismatch = findDigestMismatch(checked.digest());
+        if (mismatch.isPresent()) {
+            reportFailure(subject + ": " + mismatch.get());
+        } else if (!checked.digest().equals(newest.digest())
+                || !checked.judgedPlayerIds().equals(newest.judgedPlayerIds().subList(0, judgementCount))) {
+            reportFailure(subject + details + ": another certificate has a different digest or different judgements");
+        } else if (judgementCount < newest.judgedPlayerIds().size()) {
+            printLine("SUPERSEDED " + subject + details + ": another certificate has judgement_count="
+                    + newest.judgedPlayerIds().size());
+        } else {
+            printLine("OK " + subject + details + " " + checked.outcome());
+            if (checked.json() != null) {
+                spec.commandLine().getOut().println(checked.json());
+            }
         }
     }
 
@@ -168,7 +210,8 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private Optional<String> findUnsignedDigest(Ruling ruling) {
-        String signedDigest = signedDigestsByQuestion.get(describeRuling(ruling));
+        CheckedCertificate newest = newestCertificates.get(describeRuling(ruling));
+        String signedDigest = newest == null ? null : newest.digest();
         if (keysFile == null || ruling.digest().equalsIgnoreCase(signedDigest)) {
             return Optional.empty();
         }

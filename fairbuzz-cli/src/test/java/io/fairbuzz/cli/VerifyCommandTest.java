@@ -3,6 +3,7 @@ package io.fairbuzz.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.Judgement;
 import io.fairbuzz.protocol.host.QuestionBody;
@@ -100,6 +101,43 @@ class VerifyCommandTest {
         assertThat(runVerify(content.getBytes(Charset.forName(charsetName)), "--keys", writeKeys()))
                 .isZero();
         assertThat(output.toString().lines()).hasSize(11);
+    }
+
+    @Test
+    void reportsASupersededCertificateWithoutItsWinner() throws IOException {
+        String older = signCertificate(CERTIFICATE.body(), List.of(), "stale");
+        String newer = encodeJson(signer.signCertificate(CERTIFICATE));
+        for (String content : List.of(older + newer, newer + older)) {
+            assertThat(runVerify(content, "--keys", writeKeys(), "--print-certificates"))
+                    .isZero();
+        }
+        assertThat(output.toString())
+                .contains("SUPERSEDED certificate room_id=r question=1", "current_winner=null")
+                .doesNotContain("stale");
+    }
+
+    @Test
+    void rejectsCertificatesWithDifferentJudgements() throws IOException {
+        var judgement =
+                new Judgement("r", 1, 1, "disqualification", "other", "reason", DIGEST, false, "c", List.of(), true);
+        String content = encodeJson(signer.signCertificate(CERTIFICATE))
+                + signCertificate(CERTIFICATE.body(), List.of(judgement), "c");
+        assertThat(runVerify(content, "--keys", writeKeys())).isEqualTo(1);
+        assertThat(output.toString()).contains("different judgements");
+    }
+
+    @Test
+    void acceptsAPromptWithAnyNumber() throws IOException {
+        String prompt = "{\"a\":[%s,0.%1$s,1e99999999999,null,true],\"b\":\"c\"}".formatted("7".repeat(1_500));
+        QuestionBody body = new QuestionBody(
+                HostJson.MAPPER.getNodeFactory().rawValueNode(new RawValue(prompt)), 1_000, 0, null, null, null);
+        assertThat(runVerify(signCertificate(body, List.of(), "c"), "--keys", writeKeys(), "--print-certificates"))
+                .isZero();
+        assertThat(output.toString()).contains(prompt);
+    }
+
+    private String signCertificate(QuestionBody body, List<Judgement> judgements, String winner) throws IOException {
+        return encodeJson(signer.signCertificate(new Certificate("r", 1, DIGEST, body, judgements, false, winner)));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.fairbuzz.client.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.PackageVersion;
 import io.fairbuzz.protocol.host.AnswerPage;
 import io.fairbuzz.protocol.host.AnswerReport;
 import io.fairbuzz.protocol.host.BulkMediaResponse;
@@ -59,9 +60,9 @@ public final class HostClient implements AutoCloseable {
 
     public HostClient(HostClientOptions options) {
         // Jackson 2.14 ignores the naming strategy of a record, and silently leaves its fields null.
-        if (HostJson.MAPPER.version().getMinorVersion() < 15) {
+        if (PackageVersion.VERSION.getMinorVersion() < 15) {
             throw new IllegalStateException(
-                    "HostClient needs jackson-databind 2.15 or later, but found " + HostJson.MAPPER.version());
+                    "HostClient needs jackson-databind 2.15 or later, but found " + PackageVersion.VERSION);
         }
         transport = new RetryingTransport(options);
         bulkOpener = new BulkOpener(transport, options.retryTimeout());

@@ -2,13 +2,14 @@ package io.fairbuzz.protocol.host;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The body of {@code PUT /v1/rooms/{room_id}/questions/{question}}. A null field disables its rule. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record QuestionBody(
-        JsonNode prompt,
+        @JsonDeserialize(using = PromptDeserializer.class) JsonNode prompt,
         int answerWindowMs,
         int minReactionMs,
         @Nullable List<String> correctChoices,

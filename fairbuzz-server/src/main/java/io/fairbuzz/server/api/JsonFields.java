@@ -234,7 +234,7 @@ final class JsonFields {
             token = parser.nextToken();
             if (token.isStructEnd()) {
                 depth--;
-            } else if (token.isStructStart() && ++depth > HostLimits.MAX_PROMPT_DEPTH) {
+            } else if (token.isStructStart() && ++depth > HostLimits.MAX_PROMPT_DEPTH && name.equals("prompt")) {
                 throw new ApiException(
                         ErrorCode.INVALID_FIELD,
                         getQualifiedName(name) + " must be at most " + HostLimits.MAX_PROMPT_DEPTH + " levels deep");

@@ -29,11 +29,15 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a handshake for {@code /v1/play} into a {@link PlayerChannel}, and passes every other request to the host API. */
 final class UpgradeHandler extends ChannelInboundHandlerAdapter {
     private static final String WEBSOCKET_VERSION = "13";
+
+    /** What a request target in absolute form (RFC 9112, section 3.2.2) has in place of the first slash of its origin form. */
+    private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("^(?i:https?)://[^/?#]+/?");
 
     private static final String HANDSHAKE_PROBLEM = """
             {"type":"about:blank","title":"Bad Request","status":400,"code":"invalid_handshake",\
@@ -73,6 +77,7 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         if (message instanceof HttpRequest request) {
             hasRequest = true;
             requestTimeout.cancel(false);
+            request.setUri(ABSOLUTE_FORM_PREFIX.matcher(request.uri()).replaceFirst("/"));
             if (request.decoderResult().isSuccess() && isHandshake(request)) {
                 upgradeConnection(context, request);
                 return;

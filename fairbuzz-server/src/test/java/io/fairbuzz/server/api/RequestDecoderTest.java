@@ -176,6 +176,11 @@ class RequestDecoderTest {
     void enforcesInclusiveLimits() {
         assertLimit(16_384, size -> decodePrompt("\"é" + "a".repeat(size - 4) + "\""));
         assertLimit(32, depth -> decodePrompt("[".repeat(depth) + "]".repeat(depth)));
+        assertLimit(
+                32,
+                depth -> RequestDecoder.decodeBulkOpening("{\"rooms\":[],\"body\":{\"prompt\":%s}}"
+                        .formatted("[".repeat(depth) + "]".repeat(depth))
+                        .getBytes(UTF_8)));
         assertLimit(128, size -> decodePrompt("1,\"correct_choices\":[\"😀" + "a".repeat(size - 4) + "\"]"));
         assertLimit(64, size -> decodePlayerIds(List.of("é" + "a".repeat(size - 2))));
         assertLimit(1_000, count -> decodePlayerIds(Collections.nCopies(count, "p")));

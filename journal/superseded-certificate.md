@@ -1,0 +1,8 @@
+# `verify` accepted a superseded certificate
+
+- **Found by** a model tester of the host API.
+- **Symptom.** Given certificates from before and after a disqualification, it printed both winners as `current_winner`.
+- **Cause.** It checked each certificate alone.
+- **Fix.** It reports a certificate as `SUPERSEDED`, without a winner, if another extends its judgements, and fails if two
+  contradict each other. One certificate alone still cannot show that it is the newest.
+- **Test.** `VerifyCommandTest.reportsASupersededCertificateWithoutItsWinner`.
