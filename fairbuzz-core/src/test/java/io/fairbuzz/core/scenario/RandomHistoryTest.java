@@ -7,6 +7,7 @@ import io.fairbuzz.core.archive.KeyRange;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
+import io.fairbuzz.core.archive.RosterPage;
 import io.fairbuzz.core.host.HostQueries;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
@@ -64,7 +65,7 @@ class RandomHistoryTest {
                         LogRecord.RemovePlayer.class,
                         LogRecord.StartPlayerErasure.class,
                         LogRecord.AnnounceMedia.class,
-                        LogRecord.MigrateRoster.class,
+                        LogRecord.MergeRoster.class,
                         LogRecord.CloseRoom.class,
                         LogRecord.DeleteRoom.class,
                         LogRecord.ExpireRoom.class,
@@ -177,7 +178,7 @@ class RandomHistoryTest {
                 case 7, 8, 9 -> new HostRequest.ErasePlayer(roomId, playerId);
                 case 10 -> new HostRequest.AnnounceMedia(List.copyOf(roomIds), List.of("https://cdn.test/" + playerId));
                 case 11 -> random.nextBoolean() ? new HostRequest.GetMedia(roomId) : new HostRequest.AppendEmptyEntry();
-                case 12 -> new HostRequest.MigrateRoster();
+                case 12 -> createMergeRequest();
                 case 13 ->
                     random.nextBoolean() ? new HostRequest.CloseRoom(roomId) : new HostRequest.DeleteRoom(roomId);
                 case 14 -> new HostRequest.Judge(roomId, judgedQuestion, null, "reason");
@@ -193,6 +194,15 @@ class RandomHistoryTest {
                     new HostRequest.OpenQuestion(
                             roomId, lastQuestion + 1 + random.nextInt(5) / 4, createSettings(playerId));
             };
+        }
+
+        private HostRequest createMergeRequest() {
+            List<String> nodeIds = List.of("n1", "n2");
+            RosterPage page = follower.getArchive()
+                    .getRosterMerge()
+                    .readNextPage(
+                            random.nextInt(4) == 0 ? new byte[] {-1} : new byte[0], selectRecent(nodeIds, 2), nodeIds);
+            return page == null ? new HostRequest.AppendEmptyEntry() : new HostRequest.MergeRoster(page);
         }
 
         private QuestionSettings createSettings(String playerId) {
