@@ -1,5 +1,5 @@
 import { MAX_BATCH_SIZE, splitArray, splitBulkOpening } from './batches.js';
-import { hasErrorCode } from './errors.js';
+import { hasErrorCode, HostApiError } from './errors.js';
 import { sleep } from './timers.js';
 import { checkTimeout, computeBackoffMs, RETRYABLE_STATUSES, RetryingTransport } from './transport.js';
 /** @import * as Api from './api-types.js' */
@@ -515,13 +515,17 @@ export class HostClient {
    * @param {CallOptions} [options]
    */
   async #openBatch(batch, body, options) {
-    const deadlineMs = performance.now() + (options?.timeoutMs ?? this.#transport.timeoutMs);
+    const deadlineMs = performance.now() + checkTimeout('timeoutMs', options?.timeoutMs ?? this.#transport.timeoutMs);
     /** @type {Api.OpenResult[]} */
     const results = [];
     let pendingIndexes = [...batch.keys()];
     for (let attemptCount = 1; ; attemptCount++) {
       const rooms = pendingIndexes.map((index) => batch[index]);
-      const response = await this.#callApi('POST', '/v1/questions', addIdempotencyKey(options), { rooms, body });
+      const attemptOptions = addIdempotencyKey({ ...options, timeoutMs: Math.max(1, deadlineMs - performance.now()) });
+      const response = await this.#callApi('POST', '/v1/questions', attemptOptions, { rooms, body }).catch((error) => {
+        if (attemptCount === 1 || !(error instanceof HostApiError)) throw error;
+      });
+      if (!response) return results; // The other rooms have opened, and these keep their retryable status.
       for (const [responseIndex, index] of pendingIndexes.entries()) results[index] = response.results[responseIndex];
       pendingIndexes = pendingIndexes.filter((index) => RETRYABLE_STATUSES.includes(results[index].status));
       if (pendingIndexes.length === 0 || performance.now() >= deadlineMs) return results;

@@ -197,6 +197,19 @@ test('waits for a ruling and joins its pages', async (context) => {
   assert.deepEqual((await host.waitForRuling('r1', 1)).ranking, ['a', 'b', 'c']);
 });
 
+test('a bulk opening ends at its timeout with the results so far', async (context) => {
+  const rooms = ['r0', 'r1'].map((room_id) => ({ room_id, question: 1 }));
+  const results = rooms.map((room, index) => ({ ...room, status: [201, 503][index] }));
+  const endMs = performance.now() + 2000;
+  const node = await startFakeNode(context, (_, index) => {
+    if (performance.now() > endMs) return 'hang';
+    return { body: { results: index === 0 ? results : results.slice(1) } };
+  });
+
+  assert.deepEqual(await createHost([node], { timeoutMs: 3500 }).openQuestions(rooms, { prompt: 'Go' }), results);
+  assert.ok(performance.now() < endMs + 3000);
+});
+
 test('splits a bulk opening, and retries only the rooms that were unavailable', async (context) => {
   /** @type {Record<string, number[]>} */
   const failures = { r1: [503], r2: [409] };

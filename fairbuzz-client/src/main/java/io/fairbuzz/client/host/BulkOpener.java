@@ -68,7 +68,9 @@ final class BulkOpener {
             List<BulkOpenRoom> rooms, QuestionBody body, long deadlineNanos) {
         byte[] json = HostJson.encode(new BulkOpenRequest(rooms, body));
         return transport
-                .sendWithRetry(new HostCall(HttpMethod.POST, "/v1/questions", json, 0, true).withIdempotencyKey())
+                .sendWithRetry(
+                        new HostCall(HttpMethod.POST, "/v1/questions", json, 0, true).withIdempotencyKey(),
+                        deadlineNanos)
                 .thenCompose(response -> retryRooms(
                         rooms, response.decodeBody(BulkOpenResponse.class).results(), body, deadlineNanos));
     }
@@ -89,6 +91,8 @@ final class BulkOpener {
                     return results.stream()
                             .map(result -> HostResponse.isRetryable(result.status()) ? replacements.next() : result)
                             .toList();
-                });
+                })
+                // The other rooms have opened, and these keep their retryable status.
+                .exceptionally(failure -> results);
     }
 }

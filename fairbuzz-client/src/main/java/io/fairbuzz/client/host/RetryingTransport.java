@@ -68,7 +68,11 @@ final class RetryingTransport implements AutoCloseable {
     }
 
     CompletableFuture<HostResponse> sendWithRetry(HostCall call) {
-        return startRetryLoop(call, () -> {
+        return sendWithRetry(call, computeDeadlineNanos());
+    }
+
+    CompletableFuture<HostResponse> sendWithRetry(HostCall call, long deadlineNanos) {
+        return startRetryLoop(call, deadlineNanos, () -> {
             rotationIndex = selectNodeAfter(rotationIndex);
             return rotationIndex;
         });
@@ -76,12 +80,20 @@ final class RetryingTransport implements AutoCloseable {
 
     CompletableFuture<HostResponse> sendWithRetry(int firstNodeIndex, HostCall call) {
         NodePool pool = pools.get(firstNodeIndex);
-        return startRetryLoop(call, () -> pool.hasRecentFailure() ? selectNodeAfter(firstNodeIndex) : firstNodeIndex);
+        return startRetryLoop(
+                call,
+                computeDeadlineNanos(),
+                () -> pool.hasRecentFailure() ? selectNodeAfter(firstNodeIndex) : firstNodeIndex);
+    }
+
+    private long computeDeadlineNanos() {
+        return System.nanoTime() + retryTimeout.toNanos();
     }
 
     /** Completes with the first response that is not retryable, or with the last outcome at the retry timeout. */
-    private CompletableFuture<HostResponse> startRetryLoop(HostCall call, IntSupplier firstNodeSelector) {
-        RetryLoop retryLoop = new RetryLoop(call);
+    private CompletableFuture<HostResponse> startRetryLoop(
+            HostCall call, long deadlineNanos, IntSupplier firstNodeSelector) {
+        RetryLoop retryLoop = new RetryLoop(call, deadlineNanos);
         registerResult(retryLoop.result);
         try {
             eventLoop.execute(() -> retryLoop.startAttempt(1, firstNodeSelector.getAsInt()));
@@ -168,7 +180,7 @@ final class RetryingTransport implements AutoCloseable {
 
     private final class RetryLoop {
         private final CompletableFuture<HostResponse> result = new CompletableFuture<>();
-        private final long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        private final long deadlineNanos;
         private final HostCall call;
 
         /** The indexes of the URLs at which an attempt is pending or has timed out. */
@@ -182,7 +194,8 @@ final class RetryingTransport implements AutoCloseable {
 
         private int attemptCount;
 
-        RetryLoop(HostCall call) {
+        RetryLoop(HostCall call, long deadlineNanos) {
+            this.deadlineNanos = deadlineNanos;
             this.call = call;
         }
 

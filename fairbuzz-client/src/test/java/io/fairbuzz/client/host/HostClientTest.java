@@ -364,6 +364,23 @@ class HostClientTest {
     }
 
     @Test
+    void keepsTheResultsOfABulkOpeningWhoseRetryFails() throws Exception {
+        List<BulkOpenResult> results =
+                List.of(new BulkOpenResult("r0", 1, 201, null, null), new BulkOpenResult("r1", 1, 503, null, null));
+        AtomicBoolean hasResponded = new AtomicBoolean();
+        client = new HostClient(startNodes(1, exchange -> {
+                    if (hasResponded.getAndSet(true)) {
+                        exchange.close();
+                    } else {
+                        sendJson(exchange, 200, new BulkOpenResponse(results));
+                    }
+                })
+                .withTimeouts(Duration.ofSeconds(30), Duration.ofSeconds(2)));
+        List<OpenedQuestion> rooms = List.of(new OpenedQuestion("r0", 1), new OpenedQuestion("r1", 1));
+        assertThat(client.openQuestions(rooms, QuestionBody.of("?")).get()).isEqualTo(results);
+    }
+
+    @Test
     void splitsABulkOpeningAndRetriesOnlyUnavailableRooms() throws Exception {
         List<Integer> batchSizes = new CopyOnWriteArrayList<>();
         Map<String, Integer> firstStatuses = Map.of("r3", 503, "r5", 404, "r7", 429);
