@@ -67,6 +67,7 @@ final class ClosedQuestions {
                         new AnswerContext(
                                 0,
                                 RemoteReading.NONE,
+                                false,
                                 header.evidence().failover(),
                                 0,
                                 Long.MAX_VALUE,

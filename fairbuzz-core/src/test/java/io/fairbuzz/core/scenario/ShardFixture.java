@@ -217,6 +217,13 @@ final class ShardFixture implements ReplicaEnvironment {
         failOver();
     }
 
+    /** Elects a replica that has not restarted, and has loaded the state from a snapshot. */
+    void installSnapshot() {
+        replica.getState().saveLiveState();
+        replica = replica.createSuccessor(new ShardState(archive));
+        failOver();
+    }
+
     /** Has the first of {@link #silentReplicas} report the exact age of question 1. */
     void reportAge(long ageMillis) {
         var bounds = new GatewayPacket.AgeBounds(ROOM, 1, ageMillis * 1000, ageMillis * 1000);

@@ -1,0 +1,102 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fairbuzz.core.model.QuestionSettings;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+/** Each test's last assertion states the right behavior, and is expected to fail. */
+class KnownTimingIssuesTest {
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection player = shard.joinPlayer(shard.gatewayA, "player");
+
+    /** Refusing within the margin for drift would refuse an honest player whenever the clocks do drift. */
+    @Test
+    void timeWithinTheDriftMarginOfAnInheritedAgeIsRefused() {
+        shard.openQuestion(1, 60_000);
+        shard.advanceMillis(20_000);
+        player.session.onClosed(false);
+        shard.silentReplicas = List.of("n2");
+        shard.restartFromSnapshot();
+        shard.reportAge(20_000);
+        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(295);
+        // The tolerance of a round trip of 20,300 ms is 40 ms.
+        replacement.sendAnswer(player.prompt, 20_360);
+        shard.advanceMillis(50);
+
+        assertThat(shard.getAnswer(1, "player").judged()).isNotNull();
+        expectFailure(() -> assertThat(replacement.frames).contains("refusal EXCEEDS_ROUND_TRIP"));
+    }
+
+    /** A snapshot holds no clock reading. */
+    @Test
+    void replicaThatGotTheOpeningInASnapshotBoundsTheRoundTrip() {
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(1000);
+        player.session.onClosed(false);
+        shard.installSnapshot();
+        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(300);
+        replacement.sendAnswer(player.prompt, 1000);
+        shard.advanceMillis(50);
+
+        List<String> flags = replacement.ruling.winner().flags();
+        expectFailure(() -> assertThat(flags).doesNotContain("unverified_round_trip"));
+    }
+
+    /** The log does not hold the time of that prompt. */
+    @Test
+    void lateFirstPromptBoundsTheReactionAfterAFailover() {
+        player.session.onClosed(false);
+        shard.advanceMillis(100);
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(3000);
+        TestConnection rejoined = shard.joinPlayer(shard.gatewayB, "player");
+        shard.failOver();
+        shard.advanceMillis(300);
+        rejoined.sendAnswer(2500);
+        shard.advanceMillis(50);
+
+        assertThat(shard.getAnswer(1, "player").judged()).isNotNull();
+        expectFailure(() -> assertThat(rejoined.frames).contains("refusal EXCEEDS_ROUND_TRIP"));
+    }
+
+    /** Up to the answer, the server observes the same as on a link that stays slow. */
+    @Test
+    void spikeThatEndsJustBeforeTheAnswerExplainsNothing() {
+        var script = new TestConnection(shard);
+        script.pongDelayMillis = 900;
+        shard.advanceMillis(900);
+        script.session = shard.gatewayB.core.joinPlayer(script, ShardFixture.ROOM, "script", "session-1");
+        shard.advanceMillis(500);
+        shard.openQuestion(1, 5000);
+        shard.runAfter(750, () -> player.sendAnswer(750));
+        // The prompt takes 450 ms, the reaction 1,100 ms and the answer 40 ms.
+        shard.runAfter(1590, () -> script.sendAnswer(700));
+        shard.advanceMillis(1700);
+
+        assertThat(player.ruling.summary().winnerVerified()).isFalse();
+        expectFailure(() -> assertThat(player.ruling.winner().flags()).isNotEmpty());
+    }
+
+    /** Only a collection for the whole window would prevent the pass. */
+    @Test
+    void playerOverOneSecondSlowerThanABotMayAnswer() {
+        TestConnection bot = shard.joinPlayer(shard.gatewayB, "bot");
+        var closeAfter = new QuestionSettings.CloseAfter(1, 0);
+        shard.openQuestion(1, new QuestionSettings("1", 5_000_000, 100_000, null, closeAfter, List.of(), "00"));
+        shard.runAfter(110, () -> bot.sendAnswer(110));
+        shard.advanceMillis(1500);
+
+        expectFailure(() -> assertThat(player.frames).doesNotContain("cutoff 1110"));
+    }
+
+    private static void expectFailure(ThrowingCallable assertion) {
+        assertThatThrownBy(assertion, "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
+    }
+}
