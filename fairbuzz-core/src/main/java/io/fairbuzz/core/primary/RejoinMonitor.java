@@ -1,0 +1,56 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.timing.Timeouts;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Detects that new connections do not reach a shard after a node fault, as when their surge overloads a proxy. No node
+ * sees such a connection, so the only evidence is that most of the fault's players are still missing.
+ */
+final class RejoinMonitor {
+    // Fewer missing players may all have gone: this many, plus one for each such number of present players.
+    private static final int MIN_MISSING_COUNT = 2;
+    private static final int PLAYERS_PER_USUAL_DEPARTURE = 10;
+
+    /** Leaves time for a join before the wall-time limit, so that a question keeps its winner if the players have gone after all. */
+    private static final long MAX_BLOCKED_MICROS = 40_000_000;
+
+    private final Set<Player> missingPlayers = new HashSet<>();
+    private long faultAt = Long.MIN_VALUE / 2;
+    /** The joins on new connections since {@link #faultAt}. */
+    private int joinCount;
+
+    private long blockedAt = Long.MIN_VALUE;
+
+    /** Records that a node fault has left {@code player} without a connection. */
+    void addMissingPlayer(Player player, long now) {
+        if (now - faultAt > Timeouts.REJOIN_MICROS) {
+            faultAt = now;
+            joinCount = 0;
+        }
+        missingPlayers.add(player);
+    }
+
+    void removeMissingPlayer(Player player) {
+        if (!missingPlayers.isEmpty()) {
+            missingPlayers.remove(player);
+        }
+    }
+
+    void recordNewConnection() {
+        joinCount++;
+    }
+
+    void checkJoins(int presentPlayerCount, long now) {
+        int minCount = MIN_MISSING_COUNT + presentPlayerCount / PLAYERS_PER_USUAL_DEPARTURE;
+        if (now - faultAt < MAX_BLOCKED_MICROS && missingPlayers.size() >= Math.max(minCount, joinCount + 1)) {
+            blockedAt = now;
+        }
+    }
+
+    /** Returns the last time at which a join of {@code player} may have been blocked, or {@code Long.MIN_VALUE}. */
+    long findBlockedTime(Player player) {
+        return !missingPlayers.isEmpty() && missingPlayers.contains(player) ? blockedAt : Long.MIN_VALUE;
+    }
+}

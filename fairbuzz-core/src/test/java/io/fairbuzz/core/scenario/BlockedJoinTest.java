@@ -1,0 +1,102 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lost player is awaited while the service may be blocking their join, and no longer. */
+class BlockedJoinTest {
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection fastest = shard.joinPlayer(shard.gatewayA, "fastest");
+    TestConnection other = shard.joinPlayer(shard.gatewayB, "other");
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 2000, 4000})
+    void repeatedResetsOfEveryConnectionStopTheWait(int periodMillis) {
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        for (int elapsedMillis = 0; elapsedMillis < 40_000; elapsedMillis += periodMillis) {
+            other.session.onClosed(false);
+            other = shard.joinPlayer(shard.gatewayB, "other");
+            shard.advanceMillis(periodMillis);
+        }
+
+        assertWinAfterRejoin();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void playersOfAFailedNodeAreAwaitedWhileNoneCanJoin(boolean failsOver) {
+        shard.joinPlayer(shard.gatewayA, "neighbor");
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = true;
+        if (failsOver) {
+            shard.failOver();
+        }
+        shard.advanceMillis(35_000);
+
+        assertWinAfterRejoin();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 44000, 47000", "2, 8000, 11000"})
+    void missingPlayersAreAwaitedOnlyWhileTheyAreTheMajority(int rejoinCount, int minMillis, int maxMillis) {
+        for (int index = 0; index < 3; index++) {
+            shard.joinPlayer(shard.gatewayA, "neighbor" + index);
+        }
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(2000);
+        for (int index = 0; index < rejoinCount; index++) {
+            shard.joinPlayer(shard.gatewayB, "neighbor" + index).session.onPass(1, shard.now, shard.now);
+        }
+        shard.advanceMillis(minMillis - 2000);
+        assertThat(other.ruling).isNull();
+        shard.advanceMillis(maxMillis - minMillis);
+        assertThat(other.ruling.summary().winner()).isEqualTo("other");
+    }
+
+    @Test
+    void drainingPrimaryStopsNoWaitWhileAnotherNodeAcceptsJoins() {
+        TestConnection observer = shard.joinSpectators(shard.gatewayA, 1).getFirst();
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        shard.gatewayB.core.setDraining(true);
+        shard.advanceMillis(8000);
+        assertThat(observer.ruling).isNull();
+        shard.advanceMillis(700);
+        assertThat(observer.ruling).isNotNull();
+    }
+
+    @Test
+    void waitStopsWhileEveryNodeDrains() {
+        shard.joinSpectators(shard.gatewayA, 1);
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        shard.gatewayA.core.setDraining(true);
+        shard.gatewayB.core.setDraining(true);
+        shard.advanceMillis(30_000);
+        shard.gatewayB.core.setDraining(false);
+        shard.advanceMillis(300);
+
+        assertWinAfterRejoin();
+    }
+
+    private void openQuestionAndAnswer() {
+        shard.advanceMillis(5000);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(200);
+    }
+
+    private void assertWinAfterRejoin() {
+        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "fastest");
+        replacement.sendAnswer(fastest.prompt, 200);
+        shard.advanceMillis(200);
+        assertThat(replacement.frames).contains("receipt 200");
+    }
+}

@@ -1,0 +1,12 @@
+# Repeated proxy resets used up a slow player's wait
+
+**Found by** a model tester of leads: proxies reset every connection each 2 s for 26 s, and the faster player on a 900 ms link lost 8 of 8 questions.
+
+**Cause.** Fiber players rejoined between two resets, so the shard heard clients and its reconnect clock ran, although no slow link could finish a join.
+
+**Fix.** The clock stops from a mass disconnect to each further disconnect while no connection of the shard is older than one join (4.6 s).
+
+**Considered.** Restarting the budget at each mass disconnect would let two clients hold a room until the wall-time limit. One lasting
+connection disproves the present rule, so resets of only some endpoints stop nothing: clients are expected to dial the others.
+
+**Test.** `BlockedJoinTest.repeatedResetsOfEveryConnectionStopTheWait`.
