@@ -3,6 +3,7 @@
 
 const OVERDUE_MARGIN_MS = 1000;
 const INITIAL_FRAME_GAP_MS = 1000;
+const CLOSE_CODE_NORMAL = 1000;
 const CLOSE_CODE_ABNORMAL = 1006;
 
 /**
@@ -100,7 +101,8 @@ export class Connection {
    */
   close(code) {
     this.#abortController.abort();
-    this.#socket?.close(code);
+    // The reason tells a leave from a proxy's close with the same code.
+    this.#socket?.close(code, code === CLOSE_CODE_NORMAL ? 'leave' : '');
   }
 
   /** @param {ConnectionListener} listener */

@@ -74,8 +74,8 @@ final class GatewaySocket implements PlayerConnection {
         enqueueFrame(_ -> {
             loop.process.sockets.remove(this);
             handshakes.recordClose(this, loop.thread.readClock());
-            if (session != null && closeCode == CloseCodes.GOING_AWAY) {
-                session.onGoingAway();
+            if (session != null && closeCode == CloseCodes.SESSION_ENDED) {
+                session.onPlannedClose(false);
             } else if (session != null && closeCode == CloseCodes.SURPLUS && moveSentAt != Simulator.NEVER) {
                 session.onPlannedClose(true);
             } else if (session != null) {

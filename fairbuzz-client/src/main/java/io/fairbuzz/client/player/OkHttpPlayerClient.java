@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ClientMessageCodec;
+import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.fairbuzz.protocol.player.ServerMessageCodec;
 import java.util.HashSet;
@@ -106,7 +107,7 @@ public final class OkHttpPlayerClient extends AbstractPlayerClient {
         @Override
         public void close(int closeCode) {
             if (openSocket != null && closeCode != ABNORMAL_CLOSURE) {
-                openSocket.close(closeCode, null);
+                openSocket.close(closeCode, CloseCodes.getClientReason(closeCode));
             } else {
                 dialer.cancelCalls();
             }

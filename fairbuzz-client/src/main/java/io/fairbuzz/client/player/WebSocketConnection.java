@@ -1,6 +1,7 @@
 package io.fairbuzz.client.player;
 
 import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -169,7 +170,7 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
 
     /** The server closes the socket (RFC 6455, section 7.1.1). Input for a closed one causes a reset, which can discard the frame. */
     private static void sendCloseFrame(ChannelHandlerContext context, int closeCode) {
-        context.writeAndFlush(new CloseWebSocketFrame(closeCode, ""));
+        context.writeAndFlush(new CloseWebSocketFrame(closeCode, CloseCodes.getClientReason(closeCode)));
         Future<?> timer = context.executor().schedule(() -> context.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         context.channel().closeFuture().addListener(unused -> timer.cancel(false));
     }

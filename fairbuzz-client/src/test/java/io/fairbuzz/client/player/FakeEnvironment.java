@@ -108,7 +108,7 @@ final class FakeEnvironment implements Scheduler, Connector {
         public void close(int closeCode) {
             String kind = switch (closeCode) {
                 case CloseCodes.NORMAL -> "leave";
-                case CloseCodes.GOING_AWAY -> "end";
+                case CloseCodes.SESSION_ENDED -> "end";
                 default -> "keep";
             };
             recordOutput("close c" + (connections.indexOf(this) + 1) + " " + kind);

@@ -101,8 +101,8 @@ class WebSocketProtocolTest implements Connection.Listener {
     @Test
     void keepsTheSocketOpenUntilTheServerAnswersItsCloseFrame() throws Exception {
         completeHandshake();
-        client.execute(() -> connection.close(1000));
-        assertThat(readTwoBytePayload(CLOSE_FRAME)).isEqualTo(1000);
+        client.execute(() -> connection.close(4005));
+        assertThat(readTwoBytePayload(CLOSE_FRAME)).isEqualTo(4005);
         socket.setSoTimeout(100);
         assertThatThrownBy(() -> socket.getInputStream().read()).isInstanceOf(SocketTimeoutException.class);
         socket.setSoTimeout(SOCKET_TIMEOUT_MS);

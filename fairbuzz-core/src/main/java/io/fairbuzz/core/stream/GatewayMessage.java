@@ -122,7 +122,7 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
-    /** The last message of a connection. {@code leaving} is true if the client gave up the seat. */
+    /** The last message of a connection. {@code leaving} is true if the client gave up the seat; the primary confirms that with a {@link PrimaryMessage.Disconnect}. */
     record Detach(int handle, boolean leaving) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {

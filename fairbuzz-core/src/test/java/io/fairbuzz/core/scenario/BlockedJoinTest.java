@@ -61,14 +61,13 @@ class BlockedJoinTest {
 
     @Test
     void drainingPrimaryStopsNoWaitWhileAnotherNodeAcceptsJoins() {
-        TestConnection observer = shard.joinSpectators(shard.gatewayA, 1).getFirst();
         openQuestionAndAnswer();
         fastest.session.onClosed(false);
         shard.gatewayB.core.setDraining(true);
         shard.advanceMillis(8000);
-        assertThat(observer.ruling).isNull();
+        assertThat(other.ruling).isNull();
         shard.advanceMillis(700);
-        assertThat(observer.ruling).isNotNull();
+        assertThat(other.ruling).isNotNull();
     }
 
     @Test

@@ -3,6 +3,8 @@ package io.fairbuzz.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A close that a proxy or a network change may have caused is not taken for the end of the player's session. */
 class CloseCauseTest {
@@ -42,6 +44,65 @@ class CloseCauseTest {
         shard.advanceMillis(7500);
 
         assertWinAfterRejoin();
+    }
+
+    @Test
+    void normalCloseOfManyKeepsTheirSeatsUntilTheEndOfTheWait() {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        fastest.session.onNormalClose();
+        shard.advanceMillis(100);
+        neighbor.session.onNormalClose();
+        shard.advanceMillis(1000);
+        openQuestionAndAnswer();
+        shard.advanceMillis(4000);
+        assertWinAfterRejoin();
+        assertThat(getSeatCount()).isEqualTo(3);
+
+        shard.advanceMillis(13_000);
+        assertThat(getSeatCount()).isEqualTo(2);
+    }
+
+    @Test
+    void normalCloseOfOnePlayersConnectionsGivesUpTheSeat() {
+        shard.joinPlayer(shard.gatewayA, "fastest").session.onNormalClose();
+        fastest.session.onNormalClose();
+        shard.advanceMillis(400);
+
+        assertThat(getSeatCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaveSurvivesAFailover(boolean reachesOldPrimary) {
+        shard.commitsHeld = true;
+        shard.gatewayA.partitioned = !reachesOldPrimary;
+        fastest.session.onClosed(true);
+        shard.advanceMillis(200);
+        shard.gatewayA.partitioned = false;
+        shard.failOver();
+        shard.advanceMillis(2000);
+
+        assertThat(getSeatCount()).isOne();
+    }
+
+    @Test
+    void replayedLeaveKeepsTheSeatOfANewerSession() {
+        shard.gatewayA.inboundBlocked = true;
+        fastest.session.onClosed(true);
+        shard.advanceMillis(200);
+        TestConnection newer = shard.joinPlayer(shard.gatewayB, "fastest", "session-2");
+        shard.advanceMillis(200);
+        shard.gatewayA.inboundBlocked = false;
+        shard.failOver();
+        shard.advanceMillis(2000);
+
+        assertThat(getSeatCount()).isEqualTo(2);
+        assertThat(newer.frames).containsExactly("welcome");
+    }
+
+    private int getSeatCount() {
+        shard.maxSeatCount = 1000;
+        return (int) Math.round(shard.getSeatBudgetUsage() * shard.maxSeatCount);
     }
 
     private void openQuestionAndAnswer() {

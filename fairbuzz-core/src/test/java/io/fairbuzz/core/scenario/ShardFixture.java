@@ -329,6 +329,11 @@ final class ShardFixture implements ReplicaEnvironment {
     }
 
     @Override
+    public boolean hasAvailableReplica() {
+        return !gatewayA.silenceMonitor.isDraining();
+    }
+
+    @Override
     public int getStepPlayerCount() {
         return stepPlayerCount;
     }

@@ -5,7 +5,10 @@ public final class CloseCodes {
     /** From a client, on its last connection: gives up the seat. */
     public static final int NORMAL = 1000;
 
-    /** From a client: ends the connection and keeps the seat. */
+    /** The close reason that tells a client's {@link #NORMAL} from a proxy's. */
+    public static final String LEAVE_REASON = "leave";
+
+    /** From a closing page or a proxy: ends the connection and keeps the seat. */
     public static final int GOING_AWAY = 1001;
 
     public static final int FRAME_TOO_LARGE = 1009;
@@ -27,8 +30,13 @@ public final class CloseCodes {
     /** Protocol violation, rate limit or slow consumer. */
     public static final int POLICY_VIOLATION = 4004;
 
-    /** From a script, which cannot send {@link #GOING_AWAY}: the session has ended, and the seat is kept. */
+    /** From a client: the session has ended, and the seat is kept. */
     public static final int SESSION_ENDED = 4005;
 
     private CloseCodes() {}
+
+    /** Returns the close reason that a client sends with {@code closeCode}. */
+    public static String getClientReason(int closeCode) {
+        return closeCode == NORMAL ? LEAVE_REASON : "";
+    }
 }

@@ -114,6 +114,11 @@ final class HostedEnvironment implements ReplicaEnvironment {
     }
 
     @Override
+    public boolean hasAvailableReplica() {
+        return services.router().hasAvailableReplica(shard);
+    }
+
+    @Override
     public SilenceMonitor findSilenceMonitor() {
         return services.router().getSilenceMonitor();
     }

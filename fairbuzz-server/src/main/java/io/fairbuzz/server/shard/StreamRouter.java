@@ -90,6 +90,12 @@ public final class StreamRouter {
                 .toList();
     }
 
+    boolean hasAvailableReplica(int shard) {
+        return listOtherReplicas(shard).stream()
+                .map(cluster::findMember)
+                .anyMatch(member -> member != null && member.isAvailable());
+    }
+
     void registerReplica(int shard, ReplicaInbox inbox) {
         replicas.put(shard, inbox);
     }

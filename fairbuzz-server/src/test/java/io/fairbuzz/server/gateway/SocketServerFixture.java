@@ -141,7 +141,7 @@ abstract class SocketServerFixture {
         }
 
         @Override
-        public void onClose(int clientCloseCode) {
+        public void onClose(int clientCloseCode, String reason) {
             clientCloseCodes.add(clientCloseCode);
         }
     }
