@@ -8,8 +8,8 @@
   and clients took it as the first, and repeated the write. Invitations and bulk announcements had no token at all.
 - **Fix.** All attempts of a call share an `idempotency_key`, which a node generates if the client sends none. The record that
   has the effect also stores a hash of key and command, so a retry gets success without effect, also from a later primary. A
-  stale token is reported only after a commit, and then means that no attempt with the key applied or will. Both clients also
-  fence invitations and bulk announcements.
+  stale token is reported only after a commit, and then means that no attempt with the key applied or will. The cluster map
+  holds the same hashes for drains. Both clients also fence invitations and bulk announcements.
 - **Tests.** `RepeatedWriteTest`, `FencedWritesTest`, `RoutingShardClientTest`, and the tests of both clients.
 
 | Option | Why not |

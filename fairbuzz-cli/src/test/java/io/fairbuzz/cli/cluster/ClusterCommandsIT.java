@@ -37,6 +37,7 @@ class ClusterCommandsIT extends ClusterFixture {
                 .isEqualTo(1);
 
         cluster.addNodes(1);
+        cancelDrainWithFixedKey();
         assertThat(runCommand("drain", "n1")).isZero();
         assertThat(waitUntilHealthy(3).controlMembers()).containsExactlyInAnyOrder("n2", "n3", "n4");
         assertThat(runCommand("status")).isZero();
@@ -48,6 +49,20 @@ class ClusterCommandsIT extends ClusterFixture {
             String target = "/v1/rooms/" + expectedRuling.roomId() + "/questions/1/ruling?replica=local";
             assertThat(host.sendWithRetry("GET", target, null).join().decodeBody(Ruling.class))
                     .isEqualTo(expectedRuling);
+        }
+        cancelDrainWithFixedKey();
+        try (AdminClient admin = new AdminClient(getClientOptions("n4"))) {
+            assertThat(admin.getStatus().nodes())
+                    .as("the nodes after the retry of a cancellation that preceded the drain")
+                    .anyMatch(node -> node.nodeId().equals("n1") && node.state().startsWith("drain"));
+        }
+    }
+
+    private void cancelDrainWithFixedKey() throws Exception {
+        try (HostClient host = new HostClient(getClientOptions("n2"))) {
+            host.sendWithRetry("DELETE", "/v1/cluster/nodes/n1/drain?idempotency_key=key", null)
+                    .join()
+                    .requireSuccess();
         }
     }
 

@@ -103,7 +103,7 @@ final class OperatorRoutes {
         return drainWrites
                 .submitWrite(
                         request,
-                        (token, _) -> admin.setDraining(drainedNodeId, draining, token)
+                        (token, key) -> admin.setDraining(drainedNodeId, draining, token, key)
                                 .thenApply(admitted -> admitted ? Optional.of(drainedNodeId) : Optional.empty()))
                 .<FullHttpResponse>thenApply(_ -> new DefaultFullHttpResponse(
                         HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT, Unpooled.EMPTY_BUFFER))

@@ -4,9 +4,13 @@ import io.fairbuzz.core.host.FencingToken;
 import org.jspecify.annotations.Nullable;
 
 /** A request about {@code nodeId} between nodes. All actions but {@code PROBE} go to the control leader. */
-record AdminRequest(Action action, String nodeId, @Nullable FencingToken fencingToken) {
+record AdminRequest(
+        Action action,
+        String nodeId,
+        @Nullable FencingToken fencingToken,
+        @Nullable String idempotencyKey) {
     AdminRequest(Action action, String nodeId) {
-        this(action, nodeId, null);
+        this(action, nodeId, null, null);
     }
 
     enum Action {

@@ -18,7 +18,8 @@ public interface ClusterAdmin {
     CompletableFuture<Void> confirmMap();
 
     /** Serves {@code PUT} (true) and {@code DELETE} (false) of {@code /v1/cluster/nodes/{node_id}/drain}. The result is false if {@code token} is stale. */
-    CompletableFuture<Boolean> setDraining(String nodeId, boolean draining, @Nullable FencingToken token);
+    CompletableFuture<Boolean> setDraining(
+            String nodeId, boolean draining, @Nullable FencingToken token, @Nullable String idempotencyKey);
 
     /** Returns the ID for a new room, on a shard with few players. {@code expectedPlayerCount} is 0 if unknown. */
     CompletableFuture<String> placeRoom(int expectedPlayerCount);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the control group's state: the members and the assignment of every Raft group. */
 final class ClusterMap {
-    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0, 0, Map.of());
+    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0, 0, Map.of(), List.of());
 
     /** Random, and chosen by the first control leader, so that two clusters with equal keys never mix their maps. */
     final String clusterId;
@@ -25,6 +25,9 @@ final class ClusterMap {
 
     /** For each node that was removed while drained, the map version of its removal. */
     final Map<String, Long> drainTombstones;
+
+    /** The latest drain requests with an idempotency key that have taken effect, oldest first. */
+    final List<String> drainWriteIds;
 
     final List<Member> members;
     final List<Member> availableMembers;
@@ -43,12 +46,14 @@ final class ClusterMap {
             Map<Integer, Assignment> assignmentsByShard,
             int nextShardId,
             int protocolVersion,
-            Map<String, Long> drainTombstones) {
+            Map<String, Long> drainTombstones,
+            List<String> drainWriteIds) {
         this.clusterId = clusterId;
         this.version = version;
         this.nextShardId = nextShardId;
         this.protocolVersion = protocolVersion;
         this.drainTombstones = drainTombstones;
+        this.drainWriteIds = drainWriteIds;
         this.membersById = membersById;
         this.assignmentsByShard = assignmentsByShard;
         this.members = List.copyOf(membersById.values());
@@ -71,12 +76,15 @@ final class ClusterMap {
         newMembers.putAll(membersById);
         newAssignments.putAll(assignmentsByShard);
         Map<String, Long> newTombstones = drainTombstones;
+        List<String> newWriteIds = drainWriteIds;
         for (MapChange change : changes) {
             if (change.baseVersion() == 0) {
                 newMembers.clear();
                 newAssignments.clear();
                 newTombstones = Map.of();
+                newWriteIds = List.of();
             }
+            newWriteIds = Objects.requireNonNullElse(change.drainWriteIds(), newWriteIds);
             newTombstones = Objects.requireNonNullElse(change.drainTombstones(), newTombstones);
             change.members().forEach(member -> newMembers.put(member.nodeId(), member));
             change.removedNodeIds().forEach(newMembers::remove);
@@ -91,7 +99,8 @@ final class ClusterMap {
                 newAssignments,
                 last.nextShardId(),
                 last.protocolVersion(),
-                newTombstones);
+                newTombstones,
+                newWriteIds);
     }
 
     MapChange toSnapshot() {
@@ -106,7 +115,8 @@ final class ClusterMap {
                 List.of(),
                 nextShardId,
                 protocolVersion,
-                drainTombstones);
+                drainTombstones,
+                drainWriteIds);
     }
 
     /** Returns the assignments in shard order, the control group's first. */

@@ -156,14 +156,15 @@ public final class ControlClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Boolean> setDraining(String nodeId, boolean draining, @Nullable FencingToken token) {
+    public CompletableFuture<Boolean> setDraining(
+            String nodeId, boolean draining, @Nullable FencingToken token, @Nullable String idempotencyKey) {
         if (leader != null && cache.findMember(nodeId) == null) {
             return CompletableFuture.failedFuture(new NoSuchElementException("no member has node_id " + nodeId));
         }
         return sendRequest(
                         leader,
                         MessageType.ADMIN,
-                        new AdminRequest(draining ? Action.DRAIN : Action.CANCEL_DRAIN, nodeId, token),
+                        new AdminRequest(draining ? Action.DRAIN : Action.CANCEL_DRAIN, nodeId, token, idempotencyKey),
                         AdminRequest.Reply.class)
                 .thenApply(reply -> {
                     if (reply.refusal() != null) {

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.core.host.WriteFence;
 import io.fairbuzz.protocol.cluster.ClusterJson;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -31,8 +33,10 @@ final class ControlReplica implements ReplicatedStateMachine {
     static final String GROUP_ID = "control";
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlReplica.class);
     private static final int MAX_PENDING_DRAIN_COUNT = 4096;
+    private static final int WRITE_ID_BYTES = 16;
 
-    private record PendingDrain(String nodeId, boolean draining, CompletableFuture<AdminRequest.Reply> reply) {}
+    private record PendingDrain(
+            String nodeId, boolean draining, @Nullable String writeId, CompletableFuture<AdminRequest.Reply> reply) {}
 
     private final ClusterConfig config;
     private final MapCache cache;
@@ -94,19 +98,33 @@ final class ControlReplica implements ReplicatedStateMachine {
         return drainFence.issueToken();
     }
 
-    /** Completes once the request is refused or committed. */
-    CompletableFuture<AdminRequest.Reply> setDraining(String nodeId, boolean draining, @Nullable FencingToken token) {
+    /** Completes once the request is refused or committed. Requests with one {@code idempotencyKey} take effect once. */
+    CompletableFuture<AdminRequest.Reply> setDraining(
+            String nodeId, boolean draining, @Nullable FencingToken token, @Nullable String idempotencyKey) {
         if (pendingDrains.size() >= MAX_PENDING_DRAIN_COUNT) {
             throw new ReplicationException("too many drain requests are pending");
         }
-        if (!drainFence.admitWrite(Objects.requireNonNullElse(token, issueFencingToken()), nodeId)) {
-            return CompletableFuture.completedFuture(AdminRequest.Reply.STALE);
+        String writeId = idempotencyKey == null
+                ? null
+                : HexFormat.of()
+                        .formatHex(Sha256.hashText(nodeId + " " + draining + " " + idempotencyKey), 0, WRITE_ID_BYTES);
+        if (writeId != null && appliedMap.drainWriteIds.contains(writeId)) {
+            return CompletableFuture.completedFuture(AdminRequest.Reply.DONE);
         }
-        String refusal = requirePlanner().requestDraining(appliedMap, nodeId, draining);
-        if (refusal != null) {
-            return CompletableFuture.completedFuture(new AdminRequest.Reply(null, null, refusal));
+        if (!requirePlanner().pendingDrainWriteIds.contains(writeId)) {
+            if (!drainFence.admitWrite(Objects.requireNonNullElse(token, issueFencingToken()), nodeId)) {
+                // A deposed leader does not know whether its successor has admitted another attempt.
+                return confirmVersion().thenApply(_ -> AdminRequest.Reply.STALE);
+            }
+            String refusal = requirePlanner().requestDraining(appliedMap, nodeId, draining);
+            if (refusal != null) {
+                return CompletableFuture.completedFuture(new AdminRequest.Reply(null, null, refusal));
+            }
+            if (writeId != null) {
+                requirePlanner().pendingDrainWriteIds.add(writeId);
+            }
         }
-        PendingDrain drain = new PendingDrain(nodeId, draining, new CompletableFuture<>());
+        PendingDrain drain = new PendingDrain(nodeId, draining, writeId, new CompletableFuture<>());
         pendingDrains.add(drain);
         return drain.reply.orTimeout(ControlClient.ADMIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -191,7 +209,9 @@ final class ControlReplica implements ReplicatedStateMachine {
     private void completeDrains(ClusterMap map) {
         for (PendingDrain drain : pendingDrains) {
             Member member = map.findMember(drain.nodeId);
-            if (member == null || member.draining() == drain.draining) {
+            if (drain.writeId != null
+                    ? map.drainWriteIds.contains(drain.writeId)
+                    : member == null || member.draining() == drain.draining) {
                 drain.reply.complete(AdminRequest.Reply.DONE);
             }
         }

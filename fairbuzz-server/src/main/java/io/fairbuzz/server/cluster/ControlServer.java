@@ -66,8 +66,12 @@ final class ControlServer {
                 requireControlReplica()
                         .confirmVersion()
                         .thenApply(version -> new AdminRequest.Reply(null, version, null));
-            case DRAIN -> requireControlReplica().setDraining(request.nodeId(), true, request.fencingToken());
-            case CANCEL_DRAIN -> requireControlReplica().setDraining(request.nodeId(), false, request.fencingToken());
+            case DRAIN ->
+                requireControlReplica()
+                        .setDraining(request.nodeId(), true, request.fencingToken(), request.idempotencyKey());
+            case CANCEL_DRAIN ->
+                requireControlReplica()
+                        .setDraining(request.nodeId(), false, request.fencingToken(), request.idempotencyKey());
             case ISSUE_FENCING_TOKEN ->
                 CompletableFuture.completedFuture(requireControlReplica().issueFencingToken());
         });

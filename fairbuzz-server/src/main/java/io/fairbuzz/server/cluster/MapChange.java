@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param assignments added or replaced assignments
  * @param protocolVersion see {@link ClusterView#getProtocolVersion}; 0 in a change that release 0.1.0 wrote
  * @param drainTombstones replaces {@link ClusterMap#drainTombstones}; null if they are unchanged, and before release 0.4.0
+ * @param drainWriteIds the same for {@link ClusterMap#drainWriteIds}
  */
 record MapChange(
         int format,
@@ -24,7 +25,8 @@ record MapChange(
         List<Integer> removedShardIds,
         int nextShardId,
         int protocolVersion,
-        @Nullable Map<String, Long> drainTombstones) {
+        @Nullable Map<String, Long> drainTombstones,
+        @Nullable List<String> drainWriteIds) {
     static final int FORMAT = 1;
 
     MapChange {

@@ -1,21 +1,27 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.config.ClusterConfig;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A mutable copy of a {@link ClusterMap}, from which the control leader derives its next {@link MapChange}. */
 final class MapEditor {
+    private static final int MAX_DRAIN_WRITE_ID_COUNT = 256;
+
     final Map<String, Member> members = new TreeMap<>();
     final Map<Integer, Assignment> assignments = new TreeMap<>();
     final Map<String, Long> drainTombstones = new TreeMap<>();
     int nextShardId;
     int protocolVersion;
     private final ClusterMap base;
+    private final List<String> addedDrainWriteIds = new ArrayList<>();
 
     MapEditor(ClusterMap base) {
         this.base = base;
@@ -48,6 +54,10 @@ final class MapEditor {
         }
     }
 
+    void addDrainWriteIds(Collection<String> writeIds) {
+        addedDrainWriteIds.addAll(writeIds);
+    }
+
     void putAssignment(Assignment assignment) {
         assignments.put(assignment.shard(), assignment);
     }
@@ -76,6 +86,7 @@ final class MapEditor {
         boolean hasEqualTombstones = drainTombstones.equals(base.drainTombstones);
         if (changedMembers.isEmpty()
                 && hasEqualTombstones
+                && addedDrainWriteIds.isEmpty()
                 && removedNodeIds.isEmpty()
                 && changedAssignments.isEmpty()
                 && removedShardIds.isEmpty()
@@ -93,6 +104,14 @@ final class MapEditor {
                 removedShardIds,
                 nextShardId,
                 protocolVersion,
-                hasEqualTombstones ? null : Map.copyOf(drainTombstones));
+                hasEqualTombstones ? null : Map.copyOf(drainTombstones),
+                addedDrainWriteIds.isEmpty() ? null : listDrainWriteIds());
+    }
+
+    /** Evicts the oldest IDs of the base map, but none that this change adds. */
+    private List<String> listDrainWriteIds() {
+        int excessCount = base.drainWriteIds.size() + addedDrainWriteIds.size() - MAX_DRAIN_WRITE_ID_COUNT;
+        return Stream.concat(base.drainWriteIds.stream().skip(Math.max(0, excessCount)), addedDrainWriteIds.stream())
+                .toList();
     }
 }

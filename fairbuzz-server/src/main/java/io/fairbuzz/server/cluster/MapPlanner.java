@@ -6,6 +6,7 @@ import io.fairbuzz.server.config.ClusterConfig;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,9 @@ final class MapPlanner {
     private final RandomGenerator random;
     /** Accepted drain requests that the map does not show yet. */
     private final Map<String, Boolean> requestedDraining = new HashMap<>();
+
+    /** The write IDs of the drain requests that the next change carries. */
+    final Set<String> pendingDrainWriteIds = new LinkedHashSet<>();
 
     private long lastMemberChangeMillis;
 
@@ -175,6 +179,8 @@ final class MapPlanner {
             }
             return member == null || member.draining() == request.getValue();
         });
+        base.drainWriteIds.forEach(pendingDrainWriteIds::remove);
+        map.addDrainWriteIds(pendingDrainWriteIds);
         requestedDraining.forEach(
                 (nodeId, draining) -> map.putMember(map.getMember(nodeId).withDraining(draining)));
         if (!base.members.equals(List.copyOf(map.members.values()))) {

@@ -45,7 +45,8 @@ public class StaticCluster implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Boolean> setDraining(String nodeId, boolean draining, @Nullable FencingToken token) {
+    public CompletableFuture<Boolean> setDraining(
+            String nodeId, boolean draining, @Nullable FencingToken token, @Nullable String idempotencyKey) {
         Member member = view.findMember(nodeId);
         if (member == null) {
             return CompletableFuture.failedFuture(new NoSuchElementException("no member has node_id " + nodeId));

@@ -41,7 +41,7 @@ class PlacementTest {
     @Test
     void replacesUnavailableReplicasWithOtherMembers() {
         cluster.putNode("n1", false);
-        cluster.setDraining("n2", true, null);
+        cluster.setDraining("n2", true, null, null);
         List<String> endpoints = selector.selectEndpoints(ApiServer.ROOM_ID, 0);
         assertThat(endpoints)
                 .hasSize(3)

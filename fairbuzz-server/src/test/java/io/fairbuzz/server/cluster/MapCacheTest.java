@@ -83,6 +83,7 @@ class MapCacheTest {
                 List.of(version - 1),
                 version + 1,
                 2,
+                null,
                 null);
     }
 }

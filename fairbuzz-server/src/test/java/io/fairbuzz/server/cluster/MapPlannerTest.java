@@ -88,6 +88,21 @@ class MapPlannerTest {
     }
 
     @Test
+    void theMapKeepsTheLatestDrainWriteIds() {
+        PlannerFixture cluster = PlannerFixture.formCluster(4);
+        for (int index = 0; index <= 256; index++) {
+            cluster.planner.pendingDrainWriteIds.add("id" + index);
+            cluster.runSeconds(index % 255 == 0 ? 2 : 0);
+        }
+        cluster.runSeconds(2);
+
+        assertThat(cluster.planner.pendingDrainWriteIds).isEmpty();
+        assertThat(ClusterMap.EMPTY.applyChanges(List.of(cluster.map.toSnapshot())).drainWriteIds)
+                .hasSize(256)
+                .startsWith("id1");
+    }
+
+    @Test
     void refusesADrainThatLeavesTooFewMachines() {
         PlannerFixture cluster = PlannerFixture.formCluster(4);
 
