@@ -45,11 +45,13 @@ final class ShardPages {
             cut = new BackupCut();
             visitValues(cut::collectRoom);
             visitValues(cut::collectEvent);
+            corrections.addAll(cut.listLaterDeletions());
         }
         // Release 0.1.0 stored no roster.
         if (filePageCount > 0 && backup.readPage(shard, 0).formatVersion() == 1) {
-            visitValues(stored ->
-                    Stream.ofNullable(RosterMigration.convertDeparture(stored)).forEach(corrections::add));
+            visitValues(stored -> Stream.ofNullable(RosterMigration.convertDeparture(stored))
+                    .flatMap(this::applyCut)
+                    .forEach(corrections::add));
         }
         correctionPages = corrections.stream()
                 .gather(Gatherers.windowFixed(CORRECTIONS_PER_PAGE))
@@ -62,13 +64,15 @@ final class ShardPages {
 
     /** The file's pages come in reverse order, so that whatever a value refers to is stored before it. */
     List<StoredValue> readPage(int index) throws IOException {
-        List<StoredValue> values = index < filePageCount
-                ? backup.readPage(shard, filePageCount - 1 - index).values()
-                : correctionPages.get(index - filePageCount);
-        return values.stream()
-                .flatMap(stored -> Stream.ofNullable(cut == null ? stored : cut.convertValue(stored)))
-                .map(retention::convertValue)
-                .toList();
+        Stream<StoredValue> values = index < filePageCount
+                ? backup.readPage(shard, filePageCount - 1 - index).values().stream()
+                        .flatMap(this::applyCut)
+                : correctionPages.get(index - filePageCount).stream();
+        return values.map(retention::convertValue).toList();
+    }
+
+    private Stream<StoredValue> applyCut(StoredValue stored) {
+        return Stream.ofNullable(cut == null ? stored : cut.convertValue(stored));
     }
 
     private void visitValues(Consumer<StoredValue> visitor) throws IOException {

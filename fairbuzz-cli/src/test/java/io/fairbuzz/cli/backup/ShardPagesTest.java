@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.BackupPage;
+import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RosterEntry;
 import io.fairbuzz.core.archive.StoredValue;
+import io.fairbuzz.core.host.HostQueries;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
 import java.io.IOException;
@@ -85,6 +89,20 @@ class ShardPagesTest {
     }
 
     @Test
+    void publishesADeletionThatIsNewerThanTheFeedAtUnusedPositions() throws IOException {
+        values.addAll(original.exportValues(HEADER_PREFIX, FEED_PREFIX));
+        original.state.applyRecord(new LogRecord.CloseRoom("old", true));
+        original.state.applyRecord(new LogRecord.DeleteRoom("old", true));
+        values.addAll(original.exportValues(FEED_PREFIX + 1, Byte.MAX_VALUE));
+        restoreFirstShard(1, Map.of(0, new BackupPage(2, values)));
+
+        assertThat(((HostReply.FeedPage) readFeed(0)).events())
+                .map(event -> event.item().type())
+                .containsExactly(FeedItem.Type.RULING, FeedItem.Type.ROOM_CLOSED, FeedItem.Type.ROOM_DELETED);
+        assertThat(readFeed(2)).isEqualTo(new HostReply.CursorNotInBackup(1));
+    }
+
+    @Test
     void keepsEveryRulingOfAShardThatAnEarlierReleaseRestored() throws IOException {
         playRoomWithoutHeader();
         restoreFirstShard(1, Map.of(0, new BackupPage(2, values), 10_000, new BackupPage(2, List.of())));
@@ -114,6 +132,10 @@ class ShardPagesTest {
         original.state.applyRecord(new LogRecord.CloseRoom("old", true));
         values.add(original.exportValues(HEADER_PREFIX, HEADER_PREFIX).getLast());
         values.addAll(original.exportValues(FEED_PREFIX, Byte.MAX_VALUE));
+    }
+
+    private HostReply readFeed(long after) {
+        return new HostQueries(restored, true).answerQuery(new HostRequest.GetFeed(after, 9, 0, false), "n1");
     }
 
     private void restoreFirstShard(int formatVersion, Map<Integer, BackupPage> pagesByShard) throws IOException {

@@ -1,10 +1,13 @@
 package io.fairbuzz.core.archive;
 
 import io.fairbuzz.core.codec.BinaryReader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * first event of a room that was created after its header would have been read.
  */
 public final class BackupCut {
+    /** Separates the positions that {@link #listLaterDeletions} takes for different moments of one shard. */
+    private static final long DELETION_POSITION_COUNT = 1 << 16;
+
     private record QuestionKey(String roomId, int question) {}
 
     /** Has every room with a header or a tombstone. */
@@ -20,12 +26,20 @@ public final class BackupCut {
 
     private final Set<String> closedRoomIds = new HashSet<>();
     private final Map<QuestionKey, Integer> judgementCounts = new HashMap<>();
+
+    /** The rooms with a tombstone, but without a deletion event so far. */
+    private final Set<String> unreportedDeletions = new TreeSet<>();
+
+    private long lastPosition;
     private long firstOmittedPosition = Long.MAX_VALUE;
 
     /** The first pass over the shard's values. */
     public void collectRoom(StoredValue stored) {
         if (ArchiveKeys.ROOMS.contains(stored.key()) || ArchiveKeys.TOMBSTONES.contains(stored.key())) {
             lastRuledByRoom.put(ArchiveKeys.parseRoomId(stored.key()), 0);
+        }
+        if (ArchiveKeys.TOMBSTONES.contains(stored.key())) {
+            unreportedDeletions.add(ArchiveKeys.parseRoomId(stored.key()));
         }
     }
 
@@ -40,12 +54,36 @@ public final class BackupCut {
             firstOmittedPosition = position;
             return;
         }
+        lastPosition = position;
         switch (item.type()) {
             case RULING -> lastRuledByRoom.put(item.roomId(), item.question());
             case JUDGEMENT -> judgementCounts.put(new QuestionKey(item.roomId(), item.question()), item.sequence());
             case ROOM_CLOSED -> closedRoomIds.add(item.roomId());
-            case ROOM_DELETED, LATE_WINNER -> {}
+            case ROOM_DELETED -> unreportedDeletions.remove(item.roomId());
+            case LATE_WINNER -> {}
         }
+    }
+
+    /**
+     * Returns the events of the rooms that were deleted after the moment, and stay deleted because their data may be incomplete. A
+     * gap precedes the events, because the original cluster has published others after the moment. Requires both passes.
+     */
+    public List<StoredValue> listLaterDeletions() {
+        List<StoredValue> values = new ArrayList<>();
+        FeedGap gap = new FeedGap(lastPosition, FeedGap.MIN_RESUME_POSITION + lastPosition * DELETION_POSITION_COUNT);
+        for (String roomId : unreportedDeletions) {
+            for (FeedItem.Type type : closedRoomIds.contains(roomId)
+                    ? List.of(FeedItem.Type.ROOM_DELETED)
+                    : List.of(FeedItem.Type.ROOM_CLOSED, FeedItem.Type.ROOM_DELETED)) {
+                values.add(new StoredValue(
+                        ArchiveKeys.createFeedKey(gap.resumePosition() + values.size() + 1),
+                        new FeedItem(type, roomId, 0, 0).encode()));
+            }
+        }
+        if (!values.isEmpty()) {
+            values.add(new StoredValue(ArchiveKeys.createFeedGapKey(lastPosition), gap.encode()));
+        }
+        return values;
     }
 
     /** Returns the value as of the moment, or null if it is newer. Requires both passes. */
