@@ -20,7 +20,8 @@ The comparison now only lengthens waits, and its confirmation code is gone.
 **Considered.** The maximum allowance alone covers stalls of up to 3 s, but a client on a 900 ms link needs 8.2 s to replace a
 connection. Sending no more pings would break `next_ms`, and `move` dials one endpoint alone for 4 s.
 
-**Test.** `SilentConnectionTest`.
+**Test.** `SilentConnectionTest`, which scripts the schedule of that seed. The simulation now stalls one direction or both, and its checker
+no longer excuses a stall for being short or hitting few connections; only one that catches a connection's setup still counts as link delay.
 
 **Cost.** `fairness policies` on `mobile_handoffs`, 19,200 rulings, in which 0.1% of the players vanish in each round:
 

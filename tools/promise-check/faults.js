@@ -14,7 +14,7 @@ import { readClock, sleep, waitUntil } from './time.js';
  */
 
 const runProgram = promisify(execFile);
-// A stall or reset is a service fault if it hits a quarter of a node's connections. Anything less is link delay.
+// These faults hit at least a quarter of a node's connections. The simulation covers smaller ones.
 const MIN_STALLED_CONNECTION_COUNT = 2;
 const MIN_STALL_MS = 1000;
 const BUSY_PROCESS_COUNT = 16;

@@ -25,6 +25,10 @@ final class Node {
     long pausedUntil;
     long poweredOffUntil;
     long clientsBlockedUntil;
+
+    /** Holds every connection, new ones included. */
+    final ProxyStall proxyStall = new ProxyStall();
+
     long diskSlowUntil;
 
     Node(Cluster cluster, String id) {

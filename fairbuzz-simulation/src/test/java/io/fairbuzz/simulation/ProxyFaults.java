@@ -9,6 +9,10 @@ final class ProxyFaults {
 
     static void injectFault(Fault fault, Simulator simulator) {
         double probability = simulator.drawElement(List.of(0.2, 0.5, 1.0, 1.0));
+        ProxyStall.Direction direction = simulator.drawElement(List.of(ProxyStall.Direction.values()));
+        if (fault.kind() == Fault.Kind.STALL_CLIENTS) {
+            simulator.incrementCounter("stall." + direction);
+        }
         for (Node node : fault.nodes()) {
             List<ClientSocket> sockets =
                     node.process.sockets.stream().map(socket -> socket.client).toList();
@@ -19,14 +23,14 @@ final class ProxyFaults {
             double share = hitCount < ServiceFaults.MIN_CONNECTION_COUNT
                     ? 0
                     : (double) hitCount / countWorkingConnections(sockets);
-            simulator.traceEvent(() -> fault.kind() + " hits " + hitSockets + " with share=" + share);
+            simulator.traceEvent(
+                    () -> fault.kind() + " hits " + hitSockets + " with share=" + share + " direction=" + direction);
             if (fault.kind() == Fault.Kind.RESET_CLIENTS) {
                 hitSockets.forEach(socket -> resetSocket(socket, fault, share));
             } else if (probability == 1) {
-                node.clientsBlockedUntil = Math.max(node.clientsBlockedUntil, fault.endedAt());
-                hitSockets.forEach(socket -> stallSocket(socket, fault, share, false));
+                node.proxyStall.extendStall(direction, fault.endedAt());
             } else {
-                hitSockets.forEach(socket -> stallSocket(socket, fault, share, !socket.isJoined()));
+                hitSockets.forEach(socket -> stallSocket(socket, fault, direction));
             }
         }
     }
@@ -44,12 +48,11 @@ final class ProxyFaults {
         socket.reset();
     }
 
-    /** {@code isReplacement} is true if a partial stall hits a connection that is still being set up. */
-    private static void stallSocket(ClientSocket socket, Fault fault, double share, boolean isReplacement) {
-        if (socket.isOpen()
-                && (isReplacement || !ServiceFaults.includesStall(share, fault.endedAt() - fault.startedAt()))) {
+    /** A partial stall is link delay only for a connection that is still being set up. */
+    private static void stallSocket(ClientSocket socket, Fault fault, ProxyStall.Direction direction) {
+        if (socket.isOpen() && !socket.isJoined()) {
             socket.player.recordProxyStall(fault.startedAt(), fault.endedAt() + ClientSocket.MAX_RETRANSMIT_MICROS);
         }
-        socket.stalledUntil = Math.max(socket.stalledUntil, fault.endedAt());
+        socket.stall.extendStall(direction, fault.endedAt());
     }
 }

@@ -60,6 +60,7 @@ class SimulationTest {
         return Stream.of(
                         Stream.of(Fault.Kind.values()).map(kind -> "fault." + kind),
                         Stream.of(SimulatedPlayer.Disruption.values()).map(disruption -> "player." + disruption),
+                        Stream.of(ProxyStall.Direction.values()).map(direction -> "stall." + direction),
                         Stream.of(RefusalReason.values()).map(reason -> "reply." + RulingFrames.formatName(reason)),
                         Stream.of(
                                         Findings.Counter.ELIGIBLE_ANSWERS,

@@ -150,9 +150,7 @@ final class SimulatedPlayer implements PlayerListener, Connector {
         for (DelayedConnection connection : connections) {
             if (random.nextDouble() < fault.share() && isBehindProxy.test(connection.getEndpoint())) {
                 long nowMicros = loop.getTimeMicros();
-                if (stalls && !ServiceFaults.includesStall(fault.share(), fault.durationMs() * 1000)) {
-                    record.recordProxyStall(nowMicros, endAt);
-                } else if (!ServiceFaults.includesReset(fault.share())) {
+                if (!stalls && !ServiceFaults.includesReset(fault.share())) {
                     record.recordProxyReset(nowMicros, connection.getPeakSetupRttMicros() - record.jitterUs);
                 }
                 if (stalls) {

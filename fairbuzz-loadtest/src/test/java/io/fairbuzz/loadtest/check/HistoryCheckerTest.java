@@ -231,11 +231,9 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.25, 1000000, true, true", "0.24, 5000000, false, false", "1, 999999, false, true"})
-    void onlyWidespreadAndLastingTroubleIsAServiceFault(
-            double share, long durationMicros, boolean expectedForStall, boolean expectedForReset) {
-        assertThat(ServiceFaults.includesStall(share, durationMicros)).isEqualTo(expectedForStall);
-        assertThat(ServiceFaults.includesReset(share)).isEqualTo(expectedForReset);
+    @CsvSource({"0.25, true", "0.24, false"})
+    void onlyAWidespreadResetIsAServiceFault(double share, boolean expected) {
+        assertThat(ServiceFaults.includesReset(share)).isEqualTo(expected);
     }
 
     @ParameterizedTest

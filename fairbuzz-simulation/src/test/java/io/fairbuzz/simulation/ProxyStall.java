@@ -1,0 +1,22 @@
+package io.fairbuzz.simulation;
+
+/** Until when a proxy holds each direction of client traffic. */
+final class ProxyStall {
+    enum Direction {
+        BOTH,
+        UPLINK,
+        DOWNLINK
+    }
+
+    long uplinkUntil;
+    long downlinkUntil;
+
+    void extendStall(Direction direction, long endAt) {
+        if (direction != Direction.DOWNLINK) {
+            uplinkUntil = Math.max(uplinkUntil, endAt);
+        }
+        if (direction != Direction.UPLINK) {
+            downlinkUntil = Math.max(downlinkUntil, endAt);
+        }
+    }
+}
