@@ -55,7 +55,7 @@ final class WaitLimits {
                     remainingMicros,
                     Math.max(
                             cutoffMicros + reloadAllowanceMicros - elapsedMicros,
-                            player.presence.getRemainingMinWaitMicros(now)));
+                            player.presence.getRemainingMinWaitMicros(roster.monitor.joinClock, now)));
         }
         if (remainingMicros > 0) {
             limitedPlayers.add(player);

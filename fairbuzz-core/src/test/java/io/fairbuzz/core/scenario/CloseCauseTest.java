@@ -27,6 +27,17 @@ class CloseCauseTest {
     }
 
     @Test
+    void closeOfTheOnlyPageEndsItsWaitAlthoughNoClientIsHeard() {
+        other.session.onClosed(true);
+        shard.advanceMillis(1000);
+        fastest.session.onGoingAway();
+        shard.openQuestion(1, 100);
+        shard.advanceMillis(4800);
+
+        assertThat(shard.getJudgedRuling(1)).isNotNull();
+    }
+
+    @Test
     void goingAwayOfManyIsAMassDisconnect() {
         TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
         fastest.session.onGoingAway();
