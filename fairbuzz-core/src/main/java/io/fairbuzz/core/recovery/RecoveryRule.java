@@ -17,7 +17,7 @@ import java.util.TreeSet;
  * <p>The replica's disk may be old or empty, so it may have forgotten votes and acknowledgements. Each of those was part
  * of a quorum, so the reports of enough members to intersect every quorum reveal the highest term and the best log that
  * it may have promised. The caller asks {@link #getNodesToAsk} and passes the replies to {@link #evaluateRound},
- * repeatedly until the replica has caught up.
+ * repeatedly until the replica has caught up. A disk that is proven to be current needs only a quorum, as in plain Raft.
  */
 public final class RecoveryRule {
     private static final Comparator<ReplicaReport> BY_LOG = Comparator.comparing(ReplicaReport::lastLogPosition);
@@ -31,6 +31,8 @@ public final class RecoveryRule {
     private boolean groupFormed;
     private boolean dataLossAccepted;
     private boolean quorumWiped;
+    private Set<Long> previousIncarnations = Set.of();
+    private boolean diskCurrent;
     private LogPosition minCandidatePosition = LogPosition.EMPTY;
     private List<String> members;
 
@@ -103,6 +105,19 @@ public final class RecoveryRule {
         groupFormed = true;
     }
 
+    /**
+     * The disk holds every vote and acknowledgement up to the end of {@code incarnations}. It is current if a quorum has
+     * seen no other start since, because a start on another disk would have needed a report from one of them.
+     */
+    public void setPreviousIncarnations(Collection<Long> incarnations) {
+        previousIncarnations = Set.copyOf(incarnations);
+    }
+
+    /** Returns whether a round has confirmed {@link #setPreviousIncarnations}. */
+    public boolean isDiskCurrent() {
+        return diskCurrent;
+    }
+
     /** Returns whether the last round failed because a quorum was wiped, which only {@link #declareLost} overrides. */
     public boolean isQuorumWiped() {
         return quorumWiped;
@@ -144,7 +159,10 @@ public final class RecoveryRule {
                 requireUnwipedQuorums(local.initialMembers(), reports);
             }
         } else {
-            for (List<String> memberSet : listPossibleMemberSets(best, reports.values())) {
+            List<List<String>> memberSets = listPossibleMemberSets(best, reports.values());
+            diskCurrent |= !previousIncarnations.isEmpty()
+                    && memberSets.stream().allMatch(memberSet -> hasConfirmingQuorum(memberSet, reports));
+            for (List<String> memberSet : memberSets) {
                 requireQuorumIntersection(memberSet, reports, earlierVotesExpired);
             }
             requireUnwipedQuorums(best.members(), reports);
@@ -214,6 +232,16 @@ public final class RecoveryRule {
         return memberSets;
     }
 
+    private boolean hasConfirmingQuorum(List<String> memberSet, Map<String, ReplicaReport> reports) {
+        long confirmationCount = reports.values().stream()
+                .filter(report -> memberSet.contains(report.nodeId()))
+                .filter(report -> report.nodeId().equals(localNodeId)
+                        || previousIncarnations.contains(
+                                report.incarnations().previousByNode().getOrDefault(localNodeId, Incarnations.UNKNOWN)))
+                .count();
+        return memberSet.isEmpty() || confirmationCount > memberSet.size() / 2;
+    }
+
     /**
      * Requires 2 reports from other nodes for 3 members, and 3 for 5, whether or not this replica is one of them. Any
      * member that is recovering may have lost data, up to a minority, so two of those among 5 need every report.
@@ -232,7 +260,8 @@ public final class RecoveryRule {
                 .count();
         int minoritySize = Math.max(1, memberSet.size() - quorumSize);
         long untrustedCount = isMember ? Math.min(recoveringCount, minoritySize) : 0;
-        boolean intersectsEveryQuorum = silentNodes.size() + untrustedCount < quorumSize;
+        boolean intersectsEveryQuorum =
+                (diskCurrent && earlierVotesExpired) || silentNodes.size() + untrustedCount < quorumSize;
         // A silent member may still be a candidate that holds a vote of this replica's previous process.
         if (!intersectsEveryQuorum || (isMember && !earlierVotesExpired)) {
             silentNodes.stream().filter(nodeId -> !lostNodes.contains(nodeId)).forEach(missingNodes::add);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader the leader that the replica is, or currently hears from
  * @param wiped whether the replica began with an empty disk, and has yet to reach the log that it may have acknowledged
  * @param resets the resets in this replica's history; null from a release before 0.4.0
+ * @param incarnations null from a release before 0.4.0
  */
 public record ReplicaReport(
         String nodeId,
@@ -27,9 +28,11 @@ public record ReplicaReport(
         @Nullable String leader,
         Stage stage,
         boolean wiped,
-        List<HistoryReset> resets) {
+        List<HistoryReset> resets,
+        Incarnations incarnations) {
     public ReplicaReport {
         resets = Objects.requireNonNullElse(resets, List.of());
+        incarnations = Objects.requireNonNullElse(incarnations, Incarnations.NONE);
     }
 
     /** The report of a replica that was neither wiped nor reset. */
@@ -54,7 +57,8 @@ public record ReplicaReport(
                 leader,
                 stage,
                 false,
-                List.of());
+                List.of(),
+                Incarnations.NONE);
     }
 
     /** Returns whether this log may hold committed entries that a reset has excluded from the history of {@code other}. */

@@ -3,6 +3,7 @@ package io.fairbuzz.core.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -174,5 +175,39 @@ class RecoveryRuleTest {
         assertThat(rule.evaluateRound(local, createReports("b", 5, "abc"), false))
                 .isTrue();
         assertThat(rule.canSupportCandidate(local.lastLogPosition())).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "abc, b, 7, true, true",
+        "abc, b, 7, false, false",
+        "abc, b, 8, true, false",
+        "abc, x, 7, true, false",
+        "abc, '', 7, true, false",
+        "abcde, b, 7, true, false",
+        "abcde, bc, 7, true, true"
+    })
+    void currentDiskNeedsOnlyAQuorumThatSawNoOtherStart(
+            String members, String reporters, long seenIncarnation, boolean earlierVotesExpired, boolean expected) {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes(members));
+        rule.setPreviousIncarnations(List.of(6L, 7L));
+        List<ReplicaReport> reports = parseNodes(reporters).stream()
+                .map(nodeId -> new ReplicaReport(
+                        nodeId,
+                        5,
+                        new LogPosition(1, 5),
+                        parseNodes(members),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        Stage.RECOVERED,
+                        false,
+                        List.of(),
+                        new Incarnations(1, Map.of("a", seenIncarnation))))
+                .toList();
+
+        assertThat(rule.evaluateRound(createReport("a", 5, members), reports, earlierVotesExpired))
+                .isEqualTo(expected);
     }
 }

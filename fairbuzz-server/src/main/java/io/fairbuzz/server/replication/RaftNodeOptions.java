@@ -25,7 +25,8 @@ final class RaftNodeOptions extends NodeOptions {
             ReplicaDirectory directory,
             List<String> initialMembers,
             StateMachine stateMachine,
-            RaftRequestSender requestSender)
+            RaftRequestSender requestSender,
+            ReplicaWatermark watermark)
             throws IOException {
         this.requestSender = requestSender;
         options = context.options();
@@ -44,6 +45,8 @@ final class RaftNodeOptions extends NodeOptions {
         logStorage = new SegmentedLogStorage(
                 directory.getLogDirectory(), segmentBytes, context.meters(), context.onFatalError());
         VoteStorage votes = new VoteStorage(directory.getVoteFile(), context.onFatalError());
+        votes.setTermListener(watermark::recordTerm);
+        logStorage.setAppendListener(watermark::recordPosition);
         logStorage.setExpectedState(
                 ChecksummedSnapshotStorage.findLatestIndex(directory.getSnapshotDirectory()), votes.getTerm());
         setServiceFactory(node.createServiceFactory(

@@ -72,7 +72,7 @@ public final class RaftReplicationService implements ReplicationService {
                 .addAddress(RaftNode.createPeerId(transport.getLocalNodeId()).getEndpoint());
         transport.registerRequestHandler(MessageType.RAFT, this::handleRaftRequest);
         transport.registerRequestHandler(MessageType.RAFT_SNAPSHOT, this::handleRaftRequest);
-        transport.registerRequestHandler(MessageType.RAFT_RECOVERY, (_, payload) -> handleReportRequest(payload));
+        transport.registerRequestHandler(MessageType.RAFT_RECOVERY, this::handleReportRequest);
         transport.registerRequestHandler(MessageType.RAFT_OVERRIDE, (_, payload) -> handleOverride(payload));
         transport.registerRequestHandler(MessageType.RAFT_DIGEST, (_, payload) -> handleDigestRequest(payload));
         transport.addDisconnectListener(
@@ -108,6 +108,9 @@ public final class RaftReplicationService implements ReplicationService {
         }
         try {
             Path realDirectory = DurableFiles.createDirectories(directory);
+            if (replicas.isEmpty()) {
+                context.blockingExecutor().execute(() -> WatermarkFile.deleteOrphans(realDirectory));
+            }
             RaftReplica replica = new RaftReplica(
                     context,
                     groupId,
@@ -142,10 +145,9 @@ public final class RaftReplicationService implements ReplicationService {
         return response;
     }
 
-    private CompletableFuture<byte[]> handleReportRequest(byte[] payload) {
-        return getReplica(RecoveryMessages.decode(payload, String.class))
-                .createReport()
-                .thenApply(RecoveryMessages::encode);
+    private CompletableFuture<byte[]> handleReportRequest(String fromNodeId, byte[] payload) {
+        RecoveryMessages.ReportRequest request = RecoveryMessages.ReportRequest.decode(payload);
+        return getReplica(request.groupId()).createReport(fromNodeId, request).thenApply(RecoveryMessages::encode);
     }
 
     private CompletableFuture<byte[]> handleDigestRequest(byte[] payload) {
@@ -197,7 +199,8 @@ public final class RaftReplicationService implements ReplicationService {
 
     @Override
     public boolean canDeleteReplica(String groupId, Path directory, List<String> hosts) throws IOException {
-        List<ReplicaReport> reports = RecoveryMessages.requestReports(context.transport(), hosts, groupId)
+        List<ReplicaReport> reports = RecoveryMessages.requestReports(
+                        context.transport(), hosts, new RecoveryMessages.ReportRequest(groupId, null))
                 .join();
         List<HistoryReset> knownResets =
                 new RecoveryFile(new ReplicaDirectory(directory).getRecoveryFile()).getResets();

@@ -1,15 +1,20 @@
 package io.fairbuzz.server.replication;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.fairbuzz.core.recovery.Incarnations;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON encoding of recovery reports and operator overrides. */
 final class RecoveryMessages {
@@ -17,19 +22,46 @@ final class RecoveryMessages {
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
+    /**
+     * Encoded as two JSON values, because a release before 0.4.0 sends and reads only the first.
+     *
+     * @param incarnation that of the requesting replica if the report may admit it to the group, otherwise null
+     */
+    record ReportRequest(String groupId, @Nullable Long incarnation) {
+        byte[] encode() {
+            return (new TextNode(groupId) + " " + incarnation).getBytes(StandardCharsets.UTF_8);
+        }
+
+        static ReportRequest decode(byte[] payload) {
+            try (JsonParser parser = MAPPER.createParser(payload)) {
+                String groupId = parser.readValueAs(String.class);
+                return parser.nextToken() == null
+                        ? new ReportRequest(groupId, Incarnations.UNKNOWN)
+                        : new ReportRequest(groupId, parser.readValueAs(Long.class));
+            } catch (IOException e) {
+                throw new UncheckedIOException("malformed ReportRequest", e);
+            }
+        }
+    }
+
     private RecoveryMessages() {}
 
     static CompletableFuture<ReplicaReport> requestReport(NodeTransport transport, String nodeId, String groupId) {
+        return requestReport(transport, nodeId, new ReportRequest(groupId, null));
+    }
+
+    private static CompletableFuture<ReplicaReport> requestReport(
+            NodeTransport transport, String nodeId, ReportRequest request) {
         return transport
-                .request(nodeId, MessageType.RAFT_RECOVERY, encode(groupId), REPORT_TIMEOUT)
+                .request(nodeId, MessageType.RAFT_RECOVERY, request.encode(), REPORT_TIMEOUT)
                 .thenApply(payload -> decode(payload, ReplicaReport.class));
     }
 
     /** Returns the reports of those of {@code nodeIds} that reply. Never fails. */
     static CompletableFuture<List<ReplicaReport>> requestReports(
-            NodeTransport transport, List<String> nodeIds, String groupId) {
+            NodeTransport transport, List<String> nodeIds, ReportRequest reportRequest) {
         List<CompletableFuture<ReplicaReport>> requests = nodeIds.stream()
-                .map(nodeId -> requestReport(transport, nodeId, groupId))
+                .map(nodeId -> requestReport(transport, nodeId, reportRequest))
                 .toList();
         return CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
                 .handle((_, _) -> requests.stream()

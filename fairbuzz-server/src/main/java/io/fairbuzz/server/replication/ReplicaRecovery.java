@@ -34,6 +34,7 @@ final class ReplicaRecovery {
     private final List<String> initialMembers;
     private final MemberHistory history;
     private final RecoveryFile recoveryFile;
+    private final ReplicaWatermark watermark;
     private final ReadConfirmer readConfirmer;
     private final Executor replicaExecutor;
     private final RecoveryRule rule;
@@ -49,6 +50,7 @@ final class ReplicaRecovery {
             ReplicationContext context,
             List<String> initialMembers,
             ReplicaDirectory directory,
+            ReplicaWatermark watermark,
             ReadConfirmer readConfirmer,
             Executor replicaExecutor)
             throws IOException {
@@ -57,6 +59,7 @@ final class ReplicaRecovery {
         this.initialMembers = initialMembers;
         history = new MemberHistory(directory.getMembersFile());
         recoveryFile = new RecoveryFile(directory.getRecoveryFile());
+        this.watermark = watermark;
         this.readConfirmer = readConfirmer;
         this.replicaExecutor = replicaExecutor;
         localNodeId = context.transport().getLocalNodeId();
@@ -69,6 +72,10 @@ final class ReplicaRecovery {
 
     /** The first evaluation adds the local log's members to those to ask, and admits the only member of a group. */
     void start() {
+        RaftNode.RaftState state = node.readState();
+        synchronized (rule) {
+            rule.setPreviousIncarnations(watermark.verifyDisk(state.term(), state.lastLogPosition()));
+        }
         evaluateRound(List.of(), false);
 
         replicaExecutor.execute(this::runRound);
@@ -132,7 +139,8 @@ final class ReplicaRecovery {
                 state.leader(),
                 stage,
                 recoveryFile.isWiped(state.lastLogPosition()),
-                recoveryFile.getResets());
+                recoveryFile.getResets(),
+                watermark.getIncarnations());
     }
 
     private void runRound() {
@@ -161,7 +169,10 @@ final class ReplicaRecovery {
     }
 
     private CompletableFuture<List<ReplicaReport>> collectReports(List<String> nodeIds) {
-        return RecoveryMessages.requestReports(context.transport(), nodeIds, node.getGroupId());
+        return RecoveryMessages.requestReports(
+                context.transport(),
+                nodeIds,
+                new RecoveryMessages.ReportRequest(node.getGroupId(), watermark.getIncarnation()));
     }
 
     private void evaluateRound(List<ReplicaReport> reports, boolean earlierVotesExpired) {
@@ -169,9 +180,16 @@ final class ReplicaRecovery {
         if (!adoptResets(local, reports)) {
             return;
         }
+        reports.stream()
+                .filter(report -> !report.nodeId().equals(localNodeId))
+                .forEach(report -> watermark.recordPeerReport(
+                        report.nodeId(), report.incarnations().current()));
         boolean complete;
         synchronized (rule) {
             complete = rule.evaluateRound(local, reports, earlierVotesExpired);
+        }
+        if (readRule(RecoveryRule::isDiskCurrent)) {
+            watermark.continueIncarnations();
         }
         if (stage == Stage.COLLECTING && complete) {
             startCatchingUp(local.wiped());
@@ -211,6 +229,7 @@ final class ReplicaRecovery {
         }
         recordMembers(readRule(RecoveryRule::getMembers));
         node.adoptTermWithSpentVote(readRule(RecoveryRule::getAdoptedTerm));
+        watermark.recordAdmission(readRule(RecoveryRule::getAdoptedTerm), readRule(RecoveryRule::getRequiredPosition));
         stage = Stage.CATCHING_UP;
         // The preferred leader starts an election first. Pre-vote makes that harmless if there is a leader.
         if (initialMembers.indexOf(localNodeId) == 0) {

@@ -4,10 +4,12 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.server.metrics.LogSyncMeter;
 import io.fairbuzz.server.storage.Directories;
@@ -32,6 +34,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +58,7 @@ final class SegmentedLogStorage implements LogStorage {
     private volatile boolean closed;
 
     private final AtomicBoolean newSegmentRequested = new AtomicBoolean();
+    private Consumer<LogPosition> appendListener = _ -> {};
     private long maxFirstIndex = Long.MAX_VALUE;
     private long maxUntaggedTerm = Long.MAX_VALUE;
 
@@ -71,6 +75,11 @@ final class SegmentedLogStorage implements LogStorage {
     void setExpectedState(long snapshotIndex, long storedTerm) {
         maxFirstIndex = snapshotIndex + 1;
         maxUntaggedTerm = storedTerm == 0 ? Long.MAX_VALUE : storedTerm;
+    }
+
+    /** {@code listener} receives the end of each durable batch before that is acknowledged. */
+    void setAppendListener(Consumer<LogPosition> listener) {
+        appendListener = listener;
     }
 
     @Override
@@ -184,6 +193,8 @@ final class SegmentedLogStorage implements LogStorage {
         })) {
             return 0;
         }
+        LogId lastId = entries.getLast().getId();
+        appendListener.accept(new LogPosition(lastId.getTerm(), lastId.getIndex()));
         lastBatch = List.copyOf(entries);
         syncTimer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
         return entries.size();

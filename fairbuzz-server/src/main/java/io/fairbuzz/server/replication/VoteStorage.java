@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 
 /** A replica's term and vote, with the checksum that the library's own file lacks. Any I/O error is fatal. */
 final class VoteStorage implements RaftMetaStorage {
@@ -17,6 +18,7 @@ final class VoteStorage implements RaftMetaStorage {
 
     private final Path file;
     private final BiConsumer<String, Throwable> onFatalError;
+    private LongConsumer termListener = _ -> {};
     private long term;
     private PeerId votedFor = PeerId.emptyPeer();
     private volatile long lastWriteMillis;
@@ -29,6 +31,11 @@ final class VoteStorage implements RaftMetaStorage {
             term = vote.term();
             votedFor.parse(vote.votedFor());
         }
+    }
+
+    /** {@code listener} receives each stored term before any message states it. */
+    void setTermListener(LongConsumer listener) {
+        termListener = listener;
     }
 
     /** Returns the duration of the last write. Thread-safe. */
@@ -78,6 +85,7 @@ final class VoteStorage implements RaftMetaStorage {
             return false;
         }
         lastWriteMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        termListener.accept(newTerm);
         term = newTerm;
         votedFor = candidate;
         return true;

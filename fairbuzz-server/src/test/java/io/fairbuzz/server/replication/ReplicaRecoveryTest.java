@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,9 +44,9 @@ class ReplicaRecoveryTest {
         group.readEntries(nodeId);
     }
 
-    /** Waits longer than plain Raft needs to elect a leader. */
+    /** Waits longer than replicas with current disks need to elect a leader. */
     private void assertUnavailable(String... nodeIds) throws InterruptedException {
-        Thread.sleep(3 * ELECTION_TIMEOUT_MILLIS);
+        Thread.sleep(7 * ELECTION_TIMEOUT_MILLIS);
         assertThat(group.findLeader()).isEmpty();
         for (String nodeId : nodeIds) {
             assertThat(group.getReplica(nodeId).log().isRecovering()).isTrue();
@@ -116,8 +117,61 @@ class ReplicaRecoveryTest {
     }
 
     @Test
-    void overrideReleasesAReplicaThatWaitsForALostNode() throws InterruptedException {
+    void restartedReplicasServeWhileTheThirdIsDown() {
+        group.killNodes("c");
+        group.commitEntry("ruling");
         group.killNodes("a", "b");
+
+        group.startNode("b", MEMBERS);
+        group.startNode("c", MEMBERS);
+        assertThat(group.readEntries("c")).containsExactly("question", "ruling");
+
+        group.killNodes("b");
+        group.startNode("b", MEMBERS);
+        group.commitEntry("next ruling");
+        assertThat(group.readEntries("b")).containsExactly("question", "ruling", "next ruling");
+    }
+
+    @Test
+    void oldDiskWaitsAlsoAfterASecondRestart() throws Exception {
+        saveDiskCopy("b", "old");
+        group.killNodes("c");
+        group.commitEntry("ruling");
+        group.killNodes("a", "b");
+        group.replaceDirectory("b", "old");
+        group.startNode("b", MEMBERS);
+        group.startNode("c", MEMBERS);
+        assertUnavailable("b", "c");
+
+        group.killNodes("b");
+        group.startNode("b", MEMBERS);
+        assertUnavailable("b", "c");
+    }
+
+    @Test
+    void replicaThatRanOnAnotherMachineWaitsOnItsFormerOne() throws Exception {
+        Path watermarkPath = WatermarkFile.findPath("b", group.getDirectory("b"));
+        group.killNodes("b");
+        group.replaceDirectory("old", "b");
+        Path savedWatermarkPath = Files.move(watermarkPath, directory.resolve("watermark"));
+        group.startNode("b", MEMBERS);
+        group.readEntries("b");
+        group.killNodes("c");
+        group.commitEntry("ruling");
+        group.killNodes("a", "b");
+
+        group.replaceDirectory("b", "old");
+        Files.move(savedWatermarkPath, watermarkPath, StandardCopyOption.REPLACE_EXISTING);
+        group.startNode("b", MEMBERS);
+        group.startNode("c", MEMBERS);
+
+        assertUnavailable("b", "c");
+    }
+
+    @Test
+    void overrideReleasesARebootedReplicaThatWaitsForALostNode() throws Exception {
+        group.killNodes("a", "b");
+        Files.delete(WatermarkFile.findPath("b", group.getDirectory("b")));
         group.startNode("b", MEMBERS);
         assertUnavailable("b");
 

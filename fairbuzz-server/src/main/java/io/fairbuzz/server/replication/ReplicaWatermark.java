@@ -1,0 +1,146 @@
+package io.fairbuzz.server.replication;
+
+import io.fairbuzz.core.recovery.Incarnations;
+import io.fairbuzz.core.recovery.LogPosition;
+import io.fairbuzz.core.recovery.RecoveryRule;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * The highest term and log position that a replica has promised, kept in memory that outlasts its process. A disk that
+ * reaches them at the next start was not rolled back. {@link RecoveryRule#setPreviousIncarnations} then rules out that
+ * the replica ran elsewhere meanwhile. Each method must return before the message that it covers is sent. Thread-safe.
+ */
+final class ReplicaWatermark implements AutoCloseable {
+    private static final int MAX_INCARNATION_COUNT = 16;
+    private static final int MAX_PEER_COUNT = 16;
+
+    private final long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    private final WatermarkFile file;
+    private final BiConsumer<String, Throwable> onFatalError;
+
+    /** The successive starts whose promises, and all earlier ones, the watermark covers. */
+    private final List<Long> coveredIncarnations;
+
+    private final SequencedMap<String, WatermarkFile.Peer> peers;
+
+    /** The peers whose entries date from this start. */
+    private final Set<String> contactedNodeIds = new HashSet<>();
+
+    private long term;
+    private LogPosition position;
+
+    ReplicaWatermark(WatermarkFile file, BiConsumer<String, Throwable> onFatalError) {
+        this.file = file;
+        this.onFatalError = onFatalError;
+        WatermarkFile.Content previous = file.getPreviousContent();
+        term = previous.term();
+        position = previous.position();
+        coveredIncarnations = new ArrayList<>(previous.incarnations());
+        peers = new LinkedHashMap<>(previous.peers());
+    }
+
+    /** Takes the state that the start has loaded, and returns the earlier incarnations whose promises it fulfills. */
+    synchronized List<Long> verifyDisk(long storedTerm, LogPosition storedPosition) {
+        if (storedTerm < term || storedPosition.compareTo(position) < 0) {
+            term = 0;
+            position = LogPosition.EMPTY;
+            coveredIncarnations.clear();
+            peers.clear();
+        }
+        writeContent();
+        return List.copyOf(coveredIncarnations);
+    }
+
+    /** The other members have confirmed the result of {@link #verifyDisk}. */
+    synchronized void continueIncarnations() {
+        if (!coveredIncarnations.contains(incarnation)) {
+            coveredIncarnations.add(incarnation);
+            if (coveredIncarnations.size() > MAX_INCARNATION_COUNT) {
+                coveredIncarnations.removeFirst();
+            }
+            writeContent();
+        }
+    }
+
+    /** Without a confirmation, {@code requiredPosition} from the members' reports stands for the earlier promises. */
+    synchronized void recordAdmission(long adoptedTerm, LogPosition requiredPosition) {
+        recordTerm(adoptedTerm);
+        if (!coveredIncarnations.contains(incarnation)) {
+            recordPosition(requiredPosition);
+            coveredIncarnations.clear();
+            continueIncarnations();
+        }
+    }
+
+    synchronized void recordTerm(long storedTerm) {
+        term = Math.max(term, storedTerm);
+        writeOrHalt(() -> file.writeWatermark(term, position));
+    }
+
+    synchronized void recordPosition(LogPosition storedPosition) {
+        if (storedPosition.compareTo(position) > 0) {
+            position = storedPosition;
+            writeOrHalt(() -> file.writeWatermark(term, position));
+        }
+    }
+
+    /** A starting replica on {@code nodeId} has asked for a report. */
+    synchronized void recordPeerRequest(String nodeId, long peerIncarnation) {
+        contactedNodeIds.add(nodeId);
+        WatermarkFile.Peer known = peers.get(nodeId);
+        if (known == null || known.latestIncarnation() != peerIncarnation) {
+            peers.putLast(
+                    nodeId,
+                    new WatermarkFile.Peer(
+                            known == null ? Incarnations.UNKNOWN : known.latestIncarnation(), peerIncarnation));
+            if (peers.size() > MAX_PEER_COUNT) {
+                contactedNodeIds.remove(peers.pollFirstEntry().getKey());
+            }
+            writeContent();
+        }
+    }
+
+    /** A report may be older than a request that has already arrived, so only the first contact counts. */
+    synchronized void recordPeerReport(String nodeId, long peerIncarnation) {
+        if (!contactedNodeIds.contains(nodeId)) {
+            recordPeerRequest(nodeId, peerIncarnation);
+        }
+    }
+
+    long getIncarnation() {
+        return incarnation;
+    }
+
+    synchronized Incarnations getIncarnations() {
+        Map<String, Long> previousByNode = new HashMap<>();
+        peers.forEach((nodeId, peer) -> previousByNode.put(nodeId, peer.previousIncarnation()));
+        return new Incarnations(incarnation, previousByNode);
+    }
+
+    @Override
+    public synchronized void close() {
+        writeOrHalt(file::close);
+    }
+
+    private void writeContent() {
+        writeOrHalt(() -> file.writeContent(new WatermarkFile.Content(term, position, coveredIncarnations, peers)));
+    }
+
+    private void writeOrHalt(IoAction write) {
+        try {
+            write.run();
+        } catch (IOException e) {
+            onFatalError.accept("cannot update or delete a replica's watermark: " + e.getMessage(), e);
+        }
+    }
+}
