@@ -3,6 +3,7 @@ package io.fairbuzz.server.api;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.cluster.Member;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +47,13 @@ public final class EndpointSelector {
                 getReplicas(roomId),
                 roomId.hashCode(),
                 ThreadLocalRandom.current().nextInt());
+    }
+
+    /** Like {@link #selectEndpoints(String, long)}, and keeps one of them from being drained during {@code lifetime}. */
+    List<String> selectTokenEndpoints(String roomId, long playerOrdinal, Duration lifetime) {
+        List<String> endpoints = selectEndpoints(roomId, playerOrdinal);
+        cluster.leaseEndpoints(endpoints, lifetime);
+        return endpoints;
     }
 
     /** Returns the endpoints of the room's {@code playerOrdinal}-th token, counted from 0. */

@@ -48,7 +48,7 @@ final class FeedRoutes {
                         HttpMethod.GET,
                         "/v1/feeds",
                         Access.READ,
-                        _ -> CompletableFuture.supplyAsync(this::listPartitions, workers)),
+                        _ -> shards.listShardIds().thenApplyAsync(FeedRoutes::listPartitions, workers)),
                 new Route(HttpMethod.GET, "/v1/feeds/{id}", Access.READ, request -> readPartition(request, true)),
                 new Route(
                         HttpMethod.GET,
@@ -57,12 +57,8 @@ final class FeedRoutes {
                         request -> readPartition(request, false)));
     }
 
-    private FullHttpResponse listPartitions() {
-        List<String> partitions =
-                cluster.getShardIds().stream().map(String::valueOf).toList();
-        if (partitions.isEmpty()) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "this node has no shard map yet");
-        }
+    private static FullHttpResponse listPartitions(List<Integer> shardIds) {
+        List<String> partitions = shardIds.stream().map(String::valueOf).toList();
         return Responses.createJson(HttpResponseStatus.OK, new FeedPartitions(partitions));
     }
 

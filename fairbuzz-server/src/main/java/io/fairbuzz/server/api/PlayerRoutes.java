@@ -83,10 +83,11 @@ final class PlayerRoutes {
         Duration lifetime = Duration.ofSeconds(request.lifetimeS());
         List<PlayerGrant> grants = new ArrayList<>();
         for (String playerId : request.playerIds()) {
+            List<String> urls = endpoints.selectTokenEndpoints(roomId, firstOrdinal + grants.size(), lifetime);
             grants.add(new PlayerGrant(
                     playerId,
                     security.issuePlayerToken(new PlayerIdentity(roomId, playerId, isForSpectators(request)), lifetime),
-                    endpoints.selectEndpoints(roomId, firstOrdinal + grants.size())));
+                    urls));
         }
         return Responses.createJson(HttpResponseStatus.OK, new TokenResponse(grants));
     }

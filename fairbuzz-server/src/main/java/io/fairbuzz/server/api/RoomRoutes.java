@@ -122,15 +122,13 @@ final class RoomRoutes {
         if (!after.isEmpty() && firstShard < 0) {
             throw ApiException.createFieldError("after", "the value of next in the previous page", after);
         }
-        List<Integer> shardIds = cluster.getShardIds();
-        if (shardIds.isEmpty()) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "this node has no shard map yet");
-        }
-        return collectRooms(
+        int limit = parseListLimit(request);
+        return shards.listShardIds()
+                .thenCompose(shardIds -> collectRooms(
                         shardIds.stream().filter(shard -> shard >= firstShard).iterator(),
                         after,
-                        parseListLimit(request),
-                        new ArrayList<>())
+                        limit,
+                        new ArrayList<>()))
                 .thenApply(page -> Responses.createJson(HttpResponseStatus.OK, page));
     }
 

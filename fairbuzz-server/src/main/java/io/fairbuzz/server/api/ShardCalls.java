@@ -126,6 +126,19 @@ final class ShardCalls {
         return callShard(shard, request, ErrorCode.FEED_NOT_FOUND, "shard=" + shard);
     }
 
+    /** Returns the IDs of all shards that existed at the time of the call, which the cached map alone may lack. */
+    CompletableFuture<List<Integer>> listShardIds() {
+        return admin.confirmMap().handle((_, failure) -> {
+            List<Integer> shardIds = cluster.getShardIds();
+            if (failure != null || shardIds.isEmpty()) {
+                throw new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "the control group has not confirmed this node's shard map; the request is safe to retry");
+            }
+            return shardIds;
+        });
+    }
+
     /** A node's own store cannot prove a negative, so everything but a ruling is a 503. */
     CompletableFuture<HostReply> readLocalRuling(HostRequest.GetRuling request) {
         return client.readLocalRuling(RoomIds.parseShard(request.roomId()), request)

@@ -78,6 +78,7 @@ public final class ClusterAgent implements AutoCloseable {
         this.replicas = new LocalReplicas(node, cluster, identity, cache, replication, services, controlExecutor);
         this.groups = new GroupReconciler(node.nodeId(), services, client);
         client.setMoveListener(this::movePlayers);
+        client.setHeartbeatTrigger(() -> LockSupport.unpark(heartbeatThread));
         cache.setClusterIdListener(identity::bindCluster);
         cache.acceptChanges(
                 Stream.ofNullable(MapFile.findSnapshot(node.dataDirectory())).toList());
@@ -271,6 +272,7 @@ public final class ClusterAgent implements AutoCloseable {
                 reports,
                 services.measureLoad(),
                 roomUpdates,
+                cache.listUncommittedLeases(),
                 services.createSecurityReport());
     }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the control group's state: the members and the assignment of every Raft group. */
 final class ClusterMap {
-    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0, 0, Map.of(), List.of());
+    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0, 0, Map.of(), List.of(), List.of());
 
     /** Random, and chosen by the first control leader, so that two clusters with equal keys never mix their maps. */
     final String clusterId;
@@ -29,12 +29,16 @@ final class ClusterMap {
     /** The latest drain requests with an idempotency key that have taken effect, oldest first. */
     final List<String> drainWriteIds;
 
+    final List<EndpointLease> endpointLeases;
     final List<Member> members;
     final List<Member> availableMembers;
     final List<Integer> shardIds;
     final List<Integer> shardIdsForNewRooms;
     /** The WebSocket URLs of the available control members. */
     final List<String> controlEndpoints;
+
+    /** That of one member outside the control group, if any, so that the whole group can be replaced. */
+    final List<String> spareEndpoints;
 
     private final Map<String, Member> membersById;
     private final Map<Integer, Assignment> assignmentsByShard;
@@ -47,13 +51,15 @@ final class ClusterMap {
             int nextShardId,
             int protocolVersion,
             Map<String, Long> drainTombstones,
-            List<String> drainWriteIds) {
+            List<String> drainWriteIds,
+            List<EndpointLease> endpointLeases) {
         this.clusterId = clusterId;
         this.version = version;
         this.nextShardId = nextShardId;
         this.protocolVersion = protocolVersion;
         this.drainTombstones = drainTombstones;
         this.drainWriteIds = drainWriteIds;
+        this.endpointLeases = endpointLeases;
         this.membersById = membersById;
         this.assignmentsByShard = assignmentsByShard;
         this.members = List.copyOf(membersById.values());
@@ -67,6 +73,11 @@ final class ClusterMap {
                 .filter(member -> controlNodeIds.contains(member.nodeId()))
                 .map(Member::getPlayUrl)
                 .toList();
+        this.spareEndpoints = availableMembers.stream()
+                .filter(member -> !controlNodeIds.isEmpty() && !controlNodeIds.contains(member.nodeId()))
+                .limit(1)
+                .map(Member::getPlayUrl)
+                .toList();
     }
 
     /** Returns the map after {@code changes}, each of which is a whole map or is based on the version before it. */
@@ -77,15 +88,18 @@ final class ClusterMap {
         newAssignments.putAll(assignmentsByShard);
         Map<String, Long> newTombstones = drainTombstones;
         List<String> newWriteIds = drainWriteIds;
+        List<EndpointLease> newLeases = endpointLeases;
         for (MapChange change : changes) {
             if (change.baseVersion() == 0) {
                 newMembers.clear();
                 newAssignments.clear();
                 newTombstones = Map.of();
                 newWriteIds = List.of();
+                newLeases = List.of();
             }
             newWriteIds = Objects.requireNonNullElse(change.drainWriteIds(), newWriteIds);
             newTombstones = Objects.requireNonNullElse(change.drainTombstones(), newTombstones);
+            newLeases = Objects.requireNonNullElse(change.endpointLeases(), newLeases);
             change.members().forEach(member -> newMembers.put(member.nodeId(), member));
             change.removedNodeIds().forEach(newMembers::remove);
             change.assignments().forEach(assignment -> newAssignments.put(assignment.shard(), assignment));
@@ -100,7 +114,8 @@ final class ClusterMap {
                 last.nextShardId(),
                 last.protocolVersion(),
                 newTombstones,
-                newWriteIds);
+                newWriteIds,
+                newLeases);
     }
 
     MapChange toSnapshot() {
@@ -116,7 +131,8 @@ final class ClusterMap {
                 nextShardId,
                 protocolVersion,
                 drainTombstones,
-                drainWriteIds);
+                drainWriteIds,
+                endpointLeases);
     }
 
     /** Returns the assignments in shard order, the control group's first. */

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public interface ClusterView {
 
     /** Returns the WebSocket URLs that end every endpoint list, because they are expected to outlast its nodes. */
     List<String> getFallbackEndpoints(long rotation);
+
+    /** Makes the control group refuse a drain that would leave a token, issued just now, without any of its {@code endpoints}. */
+    void leaseEndpoints(List<String> endpoints, Duration tokenLifetime);
 
     /**
      * Returns the protocol version that every member reads, and so the highest in which a log record may be written. It

@@ -21,9 +21,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +38,11 @@ public final class ControlClient implements ClusterAdmin {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlClient.class);
 
     private static final Duration PLACEMENT_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
+    private static final long CONFIRMATION_ATTEMPT_TIMEOUT_MILLIS = 1000;
+    private static final Executor CONFIRMATION_RETRY_DELAY =
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
     private final ClusterConfig config;
     private final NodeTransport transport;
@@ -49,6 +57,7 @@ public final class ControlClient implements ClusterAdmin {
 
     private volatile String lastRefusal = "";
     private volatile Consumer<PlayerMove> moveListener = _ -> {};
+    private volatile Runnable heartbeatTrigger = () -> {};
 
     /** By room ID. Each heartbeat empties it, whether or not it is delivered. */
     private final Map<String, RoomUpdate> roomUpdates = new ConcurrentHashMap<>();
@@ -69,6 +78,11 @@ public final class ControlClient implements ClusterAdmin {
 
     void setMoveListener(Consumer<PlayerMove> listener) {
         moveListener = listener;
+    }
+
+    /** {@code trigger} must cause a heartbeat soon, and must not block. */
+    void setHeartbeatTrigger(Runnable trigger) {
+        heartbeatTrigger = trigger;
     }
 
     List<RoomUpdate> takeRoomUpdates() {
@@ -185,11 +199,43 @@ public final class ControlClient implements ClusterAdmin {
 
     @Override
     public CompletableFuture<Void> confirmMap() {
-        return askLeader(Action.CONFIRM_VERSION, transport.getLocalNodeId()).thenAccept(reply -> {
-            if (cache.getMap().version < Objects.requireNonNull(reply.mapVersion())) {
-                throw new ReplicationException("the cached map is older than version " + reply.mapVersion());
-            }
-        });
+        long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
+        return retryUntilDeadline(this::requestCommittedVersion, 0, deadlineNanos)
+                .thenCompose(version -> retryUntilDeadline(_ -> checkCachedVersion(version), 0, deadlineNanos));
+    }
+
+    /** Any control member can answer, so later attempts do not depend on the heartbeats' search for a new leader. */
+    private CompletableFuture<Long> requestCommittedVersion(int attemptIndex) {
+        List<String> nodeIds = Stream.concat(
+                        Stream.ofNullable(leader), cache.getMap().getHosts(Assignment.CONTROL_GROUP).stream())
+                .distinct()
+                .toList();
+        return sendRequest(
+                        nodeIds.isEmpty() ? null : nodeIds.get(attemptIndex % nodeIds.size()),
+                        MessageType.ADMIN,
+                        new AdminRequest(Action.CONFIRM_VERSION, transport.getLocalNodeId()),
+                        AdminRequest.Reply.class)
+                .orTimeout(CONFIRMATION_ATTEMPT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .thenApply(reply -> Objects.requireNonNull(reply.mapVersion()));
+    }
+
+    private CompletableFuture<Void> checkCachedVersion(long version) {
+        if (cache.getMap().version >= version) {
+            return CompletableFuture.completedFuture(null);
+        }
+        heartbeatTrigger.run();
+        return CompletableFuture.failedFuture(
+                new ReplicationException("the cached map is older than version " + version));
+    }
+
+    private static <T> CompletableFuture<T> retryUntilDeadline(
+            IntFunction<CompletableFuture<T>> attempt, int attemptIndex, long deadlineNanos) {
+        return attempt.apply(attemptIndex)
+                .exceptionallyComposeAsync(
+                        failure -> System.nanoTime() - deadlineNanos > 0
+                                ? CompletableFuture.failedFuture(failure)
+                                : retryUntilDeadline(attempt, attemptIndex + 1, deadlineNanos),
+                        CONFIRMATION_RETRY_DELAY);
     }
 
     @Override
@@ -207,10 +253,6 @@ public final class ControlClient implements ClusterAdmin {
     @Override
     public void reportRoom(RoomUpdate update) {
         roomUpdates.merge(update.roomId(), update, RoomUpdate::addUpdate);
-    }
-
-    private CompletableFuture<AdminRequest.Reply> askLeader(Action action, String nodeId) {
-        return sendRequest(leader, MessageType.ADMIN, new AdminRequest(action, nodeId), AdminRequest.Reply.class);
     }
 
     private <T> CompletableFuture<T> sendRequest(

@@ -13,6 +13,7 @@ import io.fairbuzz.server.replication.ReplicationService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -141,7 +142,7 @@ final class ControlReplica implements ReplicatedStateMachine {
     public void onLeaderStart(long term) {
         executor.execute(() -> {
             LOGGER.info("Leading the control group in term {}", term);
-            planner = new MapPlanner(config, new SplittableRandom(secureRandom.nextLong()));
+            planner = new MapPlanner(config, new SplittableRandom(secureRandom.nextLong()), InstantSource.system());
             drainFence = new WriteFence(term);
             proposedVersion = 0;
             tickedAtNanos = System.nanoTime();

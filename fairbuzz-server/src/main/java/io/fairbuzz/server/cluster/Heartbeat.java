@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param protocolVersion the highest that the sender supports
  * @param firstMapVersion that of the first map that the sender's process loaded or received; 0 before release 0.4.0
  * @param roomUpdates those since the sender's last report
+ * @param endpointLeases those of the sender's tokens that its map lacks; null before release 0.4.0
  * @param security null from release 0.2.0
  */
 record Heartbeat(
@@ -28,11 +29,13 @@ record Heartbeat(
         List<ReplicaReport> replicas,
         LoadReport load,
         List<RoomUpdate> roomUpdates,
+        List<EndpointLease> endpointLeases,
         @Nullable SecurityReport security) {
     Heartbeat {
         // Release 0.2.0 sends neither.
         load = Objects.requireNonNullElse(load, LoadReport.EMPTY);
         roomUpdates = Objects.requireNonNullElse(roomUpdates, List.of());
+        endpointLeases = Objects.requireNonNullElse(endpointLeases, List.of());
     }
 
     /**

@@ -2,6 +2,8 @@ package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.transport.ProtocolVersions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,18 +21,20 @@ import org.jspecify.annotations.Nullable;
 public final class MapCache implements ClusterView {
     static final int MAX_RECENT_CHANGE_COUNT = 128;
 
-    /**
-     * An issued list stays usable after the removal of any nodes that include at most two control members. A lost player
-     * dials every endpoint, so each further one adds to a mass reconnect.
-     */
+    /** A lost player dials every endpoint, so each further one adds to a mass reconnect. */
     private static final int MAX_CONTROL_ENDPOINT_COUNT = 3;
 
+    /** A lease outlasts its token by a tenth of the lifetime, or by this, so that few tokens cause a map change. */
+    private static final long MIN_LEASE_MARGIN_SECONDS = 10;
+
+    private final Object leaseLock = new Object();
     private final Deque<MapChange> recentChanges = new ArrayDeque<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final int firstShardId;
     private final List<String> configuredFallbackEndpoints;
     private volatile ClusterMap map = ClusterMap.EMPTY;
     private volatile long firstVersion;
+    private volatile List<EndpointLease> localLeases = List.of();
     private Consumer<String> clusterIdListener = _ -> {};
 
     /** See {@link ClusterConfig} for the parameters. */
@@ -142,9 +147,45 @@ public final class MapCache implements ClusterView {
         if (!configuredFallbackEndpoints.isEmpty()) {
             return configuredFallbackEndpoints;
         }
-        List<String> controlEndpoints = new ArrayList<>(map.controlEndpoints);
+        ClusterMap current = map;
+        List<String> controlEndpoints = new ArrayList<>(current.controlEndpoints);
         Collections.rotate(controlEndpoints, (int) rotation);
-        return controlEndpoints.subList(0, Math.min(controlEndpoints.size(), MAX_CONTROL_ENDPOINT_COUNT));
+        return Stream.concat(
+                        controlEndpoints.stream().limit(MAX_CONTROL_ENDPOINT_COUNT), current.spareEndpoints.stream())
+                .toList();
+    }
+
+    /** Leases only the fallback endpoints, which few lists differ in. Configured ones do not depend on a node. */
+    @Override
+    public void leaseEndpoints(List<String> endpoints, Duration tokenLifetime) {
+        if (!configuredFallbackEndpoints.isEmpty()) {
+            return;
+        }
+        ClusterMap current = map;
+        List<String> fallbackEndpoints = Stream.concat(
+                        current.getHosts(Assignment.CONTROL_GROUP).stream()
+                                .flatMap(nodeId -> Stream.ofNullable(current.findMember(nodeId)))
+                                .map(Member::getPlayUrl),
+                        current.spareEndpoints.stream())
+                .filter(endpoints::contains)
+                .sorted()
+                .toList();
+        long nowSeconds = Instant.now().getEpochSecond();
+        long expirySeconds = nowSeconds + tokenLifetime.toSeconds();
+        if (!new EndpointLease(fallbackEndpoints, expirySeconds).isCoveredBy(localLeases)) {
+            long marginSeconds = Math.max(MIN_LEASE_MARGIN_SECONDS, tokenLifetime.toSeconds() / 10);
+            List<EndpointLease> added = List.of(new EndpointLease(fallbackEndpoints, expirySeconds + marginSeconds));
+            synchronized (leaseLock) {
+                localLeases = EndpointLease.mergeLeases(localLeases, added, nowSeconds);
+            }
+        }
+    }
+
+    /** Returns the unexpired leases of this process that the map lacks. */
+    List<EndpointLease> listUncommittedLeases() {
+        return EndpointLease.mergeLeases(localLeases, List.of(), Instant.now().getEpochSecond()).stream()
+                .filter(lease -> !lease.isCoveredBy(map.endpointLeases))
+                .toList();
     }
 
     @Override

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param protocolVersion see {@link ClusterView#getProtocolVersion}; 0 in a change that release 0.1.0 wrote
  * @param drainTombstones replaces {@link ClusterMap#drainTombstones}; null if they are unchanged, and before release 0.4.0
  * @param drainWriteIds the same for {@link ClusterMap#drainWriteIds}
+ * @param endpointLeases replaces {@link ClusterMap#endpointLeases} in the same way
  */
 record MapChange(
         int format,
@@ -26,7 +27,8 @@ record MapChange(
         int nextShardId,
         int protocolVersion,
         @Nullable Map<String, Long> drainTombstones,
-        @Nullable List<String> drainWriteIds) {
+        @Nullable List<String> drainWriteIds,
+        @Nullable List<EndpointLease> endpointLeases) {
     static final int FORMAT = 1;
 
     MapChange {

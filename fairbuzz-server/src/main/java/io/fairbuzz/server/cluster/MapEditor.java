@@ -18,6 +18,7 @@ final class MapEditor {
     final Map<String, Member> members = new TreeMap<>();
     final Map<Integer, Assignment> assignments = new TreeMap<>();
     final Map<String, Long> drainTombstones = new TreeMap<>();
+    List<EndpointLease> endpointLeases;
     int nextShardId;
     int protocolVersion;
     private final ClusterMap base;
@@ -27,6 +28,7 @@ final class MapEditor {
         this.base = base;
         this.nextShardId = base.nextShardId;
         this.protocolVersion = base.protocolVersion;
+        this.endpointLeases = base.endpointLeases;
         drainTombstones.putAll(base.drainTombstones);
         base.members.forEach(this::putMember);
         base.getAssignments().forEach(this::putAssignment);
@@ -84,7 +86,9 @@ final class MapEditor {
                 .filter(shard -> !assignments.containsKey(shard))
                 .toList();
         boolean hasEqualTombstones = drainTombstones.equals(base.drainTombstones);
+        boolean hasEqualLeases = endpointLeases.equals(base.endpointLeases);
         if (changedMembers.isEmpty()
+                && hasEqualLeases
                 && hasEqualTombstones
                 && addedDrainWriteIds.isEmpty()
                 && removedNodeIds.isEmpty()
@@ -105,7 +109,8 @@ final class MapEditor {
                 nextShardId,
                 protocolVersion,
                 hasEqualTombstones ? null : Map.copyOf(drainTombstones),
-                addedDrainWriteIds.isEmpty() ? null : listDrainWriteIds());
+                addedDrainWriteIds.isEmpty() ? null : listDrainWriteIds(),
+                hasEqualLeases ? null : endpointLeases);
     }
 
     /** Evicts the oldest IDs of the base map, but none that this change adds. */

@@ -3,6 +3,9 @@ package io.fairbuzz.server.cluster;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.config.ClusterConfig;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -15,8 +18,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decisions of one control leader's term: it turns heartbeats and drain requests into map changes. It has no I/O,
- * thread or clock, and keeps nothing that a successor could not collect again.
+ * The decisions of one control leader's term: it turns heartbeats and drain requests into map changes. It has no I/O
+ * or thread, and keeps nothing that a successor could not collect again.
  */
 final class MapPlanner {
     /** Shards are added and rebalanced only this long after the last member change, so that a batch counts as one. */
@@ -34,9 +37,12 @@ final class MapPlanner {
     /** The write IDs of the drain requests that the next change carries. */
     final Set<String> pendingDrainWriteIds = new LinkedHashSet<>();
 
+    private final InstantSource wallClock;
+    private List<EndpointLease> reportedLeases = List.of();
     private long lastMemberChangeMillis;
 
-    MapPlanner(ClusterConfig config, RandomGenerator random) {
+    MapPlanner(ClusterConfig config, RandomGenerator random, InstantSource wallClock) {
+        this.wallClock = wallClock;
         this.config = config;
         this.random = random;
     }
@@ -59,6 +65,14 @@ final class MapPlanner {
         }
         heartbeats.recordHeartbeat(heartbeat);
         rooms.recordUpdates(heartbeat.roomUpdates());
+        if (!heartbeat.endpointLeases().isEmpty()) {
+            reportedLeases = mergeLeases(heartbeat.endpointLeases());
+        }
+    }
+
+    private List<EndpointLease> mergeLeases(List<EndpointLease> leases) {
+        return EndpointLease.mergeLeases(
+                reportedLeases, leases, wallClock.instant().getEpochSecond());
     }
 
     /** Uses the map for a node that has not reported in this term, until its down timeout. */
@@ -71,18 +85,41 @@ final class MapPlanner {
     /** Returns the reason for a refusal, or null if the next change will carry the request. */
     @Nullable
     String requestDraining(ClusterMap map, String nodeId, boolean draining) {
-        long machineCount = ReplicaPlacer.countMachines(map.members.stream()
+        List<Member> remainingMembers = map.members.stream()
                 .filter(member -> member.live() && !member.nodeId().equals(nodeId))
                 .filter(member -> !requestedDraining.getOrDefault(member.nodeId(), member.draining()))
-                .toList());
+                .toList();
+        long machineCount = ReplicaPlacer.countMachines(remainingMembers);
         int requiredCount =
                 Math.max(config.replicationFactor(), config.founders().size());
         if (draining && machineCount < requiredCount) {
             return "draining " + nodeId + " would leave " + machineCount + " available machines, but the replicas need "
                     + requiredCount + "; add a node first";
         }
+        EndpointLease lease = draining ? findDependentLease(map, nodeId, remainingMembers) : null;
+        if (lease != null) {
+            return "draining " + nodeId + " would leave no endpoint for player tokens that were issued with "
+                    + lease.endpoints() + "; keep one of these nodes in service until "
+                    + Instant.ofEpochSecond(lease.expiryEpochSeconds())
+                    + ", or give those players new tokens and stop the node without a drain";
+        }
         requestedDraining.put(nodeId, draining);
         return null;
+    }
+
+    /** Returns the last lease whose only endpoint in service is that of {@code nodeId}. */
+    private @Nullable EndpointLease findDependentLease(ClusterMap map, String nodeId, List<Member> remainingMembers) {
+        Member member = map.findMember(nodeId);
+        if (member == null || !member.isAvailable()) {
+            return null;
+        }
+        Set<String> remainingEndpoints =
+                remainingMembers.stream().map(Member::getPlayUrl).collect(Collectors.toSet());
+        return mergeLeases(map.endpointLeases).stream()
+                .filter(lease -> lease.endpoints().contains(member.getPlayUrl())
+                        && Collections.disjoint(lease.endpoints(), remainingEndpoints))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the change that should follow {@code base}, or null if there is none. */
@@ -97,6 +134,7 @@ final class MapPlanner {
             }
             addFoundingGroups(map);
         }
+        map.endpointLeases = mergeLeases(base.endpointLeases);
         recordProgress(map);
         raiseProtocolVersion(map);
         balanceLoad(base, map);
@@ -111,6 +149,7 @@ final class MapPlanner {
         if (hasCreatedShards ? settled : map.members.size() >= config.initialNodeCount()) {
             placer.addShards(config.replicationFactor());
         }
+        placer.growRestoredShards(config.replicationFactor());
         if (settled) {
             placer.rebalanceGroups();
             new LeaderBalancer(map).balanceLeaders();

@@ -68,7 +68,8 @@ final class ReplicaPlacer {
             leaderCounts.merge(leader, 1, Integer::sum);
             added.add(putAssignment(Assignment.createUnformed(map.nextShardId++, List.of(leader), false)));
         }
-        added.replaceAll(assignment -> addFollowers(assignment, replicationFactor));
+        added.replaceAll(
+                assignment -> putAssignment(assignment.withReplicas(selectReplicas(assignment, replicationFactor))));
         // The last shards had little choice. Correcting that is free before they exist.
         int minReplicaCount = getMinReplicaCount();
         for (Assignment assignment : added) {
@@ -103,6 +104,23 @@ final class ReplicaPlacer {
         }
     }
 
+    /** Restored shards form on the founders, which may be fewer than {@code replicationFactor}. */
+    void growRestoredShards(int replicationFactor) {
+        for (Assignment assignment : map.listAssignments()) {
+            if (assignment.readOnly()
+                    && assignment.formed()
+                    && assignment.move() == null
+                    && assignment.replicas().size() < replicationFactor
+                    && countMachines(candidates) >= replicationFactor
+                    && hasLiveMajority(assignment)) {
+                List<String> target = selectReplicas(assignment, replicationFactor);
+                if (target.stream().allMatch(nodeId -> getMoveCount(nodeId) < MAX_MOVES_PER_NODE)) {
+                    putAssignment(assignment.withMove(map.getNewVersion(), target));
+                }
+            }
+        }
+    }
+
     /** Starts moves that improve spread or balance, among healthy groups whose nodes take part in no other move. */
     void rebalanceGroups() {
         int minReplicaCount = getMinReplicaCount();
@@ -116,12 +134,13 @@ final class ReplicaPlacer {
         }
     }
 
-    private Assignment addFollowers(Assignment assignment, int replicationFactor) {
+    /** The candidates must be on at least {@code replicationFactor} machines. */
+    private List<String> selectReplicas(Assignment assignment, int replicationFactor) {
         List<String> replicas = new ArrayList<>(assignment.replicas());
         while (replicas.size() < replicationFactor) {
             replicas.add(Objects.requireNonNull(findBestCandidate(replicas)).nodeId());
         }
-        return putAssignment(assignment.withReplicas(replicas));
+        return replicas;
     }
 
     private void replaceFirstMatch(Assignment assignment, Predicate<String> mustLeave) {

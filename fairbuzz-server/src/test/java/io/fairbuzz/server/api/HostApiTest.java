@@ -209,6 +209,15 @@ class HostApiTest {
     }
 
     @Test
+    void listsRoomsAndPartitionsOnlyFromAConfirmedMap() throws Exception {
+        server.setReply(new HostReply.RoomList(List.of(), false));
+        assertThat(server.call("GET", "/v1/rooms", "").statusCode()).isEqualTo(200);
+        server.cluster.hasControlLeader = false;
+        assertProblem(server.call("GET", "/v1/rooms", ""), 503, "unavailable");
+        assertProblem(server.call("GET", "/v1/feeds", ""), 503, "unavailable");
+    }
+
+    @Test
     void servesRulingsAndFeeds() throws Exception {
         server.setReply(new HostReply.Pending());
         assertThat(server.call("GET", QUESTION_PATH + "/ruling?wait_ms=30000&offset=2&limit=3", "")

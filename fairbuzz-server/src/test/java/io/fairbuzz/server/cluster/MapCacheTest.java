@@ -48,7 +48,7 @@ class MapCacheTest {
     }
 
     @Test
-    void fallbackEndpointsAreTheConfiguredUrlsOrElseThreeControlMembers() {
+    void fallbackEndpointsAreTheConfiguredUrlsOrElseThreeControlMembersAndOneOther() {
         MapCache cache = new MapCache(0, List.of());
         cache.acceptChanges(List.of(PlannerFixture.formCluster(5).map.toSnapshot()));
 
@@ -56,7 +56,8 @@ class MapCacheTest {
                 .map(cache::getFallbackEndpoints)
                 .doesNotHaveDuplicates()
                 .allSatisfy(endpoints -> assertThat(endpoints)
-                        .containsExactlyInAnyOrder("ws://n1/v1/play", "ws://n2/v1/play", "ws://n3/v1/play"));
+                        .containsExactlyInAnyOrder(
+                                "ws://n1/v1/play", "ws://n2/v1/play", "ws://n3/v1/play", "ws://n4/v1/play"));
         assertThat(new MapCache(0, List.of("https://quiz.example")).getFallbackEndpoints(0))
                 .containsExactly("wss://quiz.example/v1/play");
     }
@@ -83,6 +84,7 @@ class MapCacheTest {
                 List.of(version - 1),
                 version + 1,
                 2,
+                null,
                 null,
                 null);
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fairbuzz.protocol.cluster.ClusterStatus.NodeStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.ShardStatus;
 import io.fairbuzz.server.config.HostPort;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -224,6 +225,7 @@ class MapPlannerTest {
                                 List.of(),
                                 LoadReport.EMPTY,
                                 List.of(),
+                                List.of(),
                                 null)))
                 .hasMessage("node.id=n2 is in use by the running node at n2:1");
     }
@@ -338,5 +340,40 @@ class MapPlannerTest {
         cluster.runSeconds(10);
 
         assertThat(cluster.map.findMember("n4").draining()).isEqualTo(expectedDraining);
+    }
+
+    @Test
+    void drainKeepsOneEndpointOfEachUnexpiredToken() {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        MapCache issuer = new MapCache(0, List.of());
+        issuer.acceptChanges(List.of(cluster.map.toSnapshot()));
+        issuer.leaseEndpoints(issuer.getFallbackEndpoints(0), Duration.ofHours(1));
+        cluster.endpointLeases = issuer.listUncommittedLeases();
+        cluster.addNodes(3, Integer.MAX_VALUE, 1);
+        cluster.runSeconds(10);
+        issuer.acceptChanges(List.of(cluster.map.toSnapshot()));
+        assertThat(issuer.listUncommittedLeases()).isEmpty();
+        cluster.endpointLeases = List.of();
+        cluster.replaceControlLeader();
+
+        assertThat(cluster.planner.requestDraining(cluster.map, "n1", true)).isNull();
+        assertThat(cluster.planner.requestDraining(cluster.map, "n2", true)).isNull();
+        assertThat(cluster.planner.requestDraining(cluster.map, "n3", true)).contains("no endpoint for player tokens");
+
+        cluster.wallTime = cluster.wallTime.plus(Duration.ofHours(2));
+        assertThat(cluster.planner.requestDraining(cluster.map, "n3", true)).isNull();
+        cluster.runSeconds(1);
+        assertThat(cluster.map.endpointLeases).isEmpty();
+    }
+
+    @Test
+    void restoredShardsGrowToTheReplicationFactor() {
+        PlannerFixture cluster = new PlannerFixture(5, 5, List.of(0, 1, 2), 1);
+        cluster.addNodes(5, Integer.MAX_VALUE, 1);
+        cluster.runSeconds(20);
+
+        assertThat(cluster.getStatus().shards())
+                .hasSize(8)
+                .allSatisfy(shard -> assertThat(shard.replicas()).hasSize(5));
     }
 }

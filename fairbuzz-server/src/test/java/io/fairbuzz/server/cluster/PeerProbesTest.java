@@ -107,6 +107,7 @@ class PeerProbesTest {
                 List.of(new Heartbeat.ReplicaReport(0, false, false, 1, 1, 0, 0, List.of(), leaderless)),
                 new LoadReport(true, Map.of(), Map.of(), null, logSyncMillis),
                 List.of(),
+                List.of(),
                 createSecurityReport(stampKeyFingerprint)));
     }
 }

@@ -10,6 +10,7 @@ import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.metrics.LagMeter;
 import io.fairbuzz.server.storage.DiskSpace;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,8 @@ final class PlannerFixture {
     final Map<String, LagMeter.Sample> lags = new HashMap<>();
     final Map<String, Long> firstMapVersions = new HashMap<>();
     Set<String> leaderlessNodeIds = Set.of();
+    List<EndpointLease> endpointLeases = List.of();
+    Instant wallTime = Instant.now();
     int logSyncMillis;
     int movedPlayerCount;
     MapPlanner planner;
@@ -64,7 +67,7 @@ final class PlannerFixture {
     }
 
     void replaceControlLeader() {
-        planner = new MapPlanner(config, random);
+        planner = new MapPlanner(config, random, () -> wallTime);
     }
 
     void addNodes(int count, int machineCount, int zoneCount) {
@@ -178,12 +181,16 @@ final class PlannerFixture {
                                 lags.get(nodeId),
                                 logSyncMillis),
                         List.of(),
+                        endpointLeases,
                         null)));
     }
 
     private void checkInvariants() {
         for (Assignment assignment : map.getAssignments()) {
-            int expectedSize = assignment.isControlGroup() || assignment.readOnly() ? 3 : config.replicationFactor();
+            int expectedSize = assignment.isControlGroup()
+                            || (assignment.readOnly() && assignment.getTarget().size() == 3)
+                    ? 3
+                    : config.replicationFactor();
             assertThat(assignment.getHosts()).allMatch(nodeId -> map.findMember(nodeId) != null);
             assertThat(assignment.getTarget().stream()
                             .map(nodeId -> map.findMember(nodeId).machine())
