@@ -9,12 +9,17 @@ import io.fairbuzz.cli.launcher.NodeSlot;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.host.Ruling;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +48,7 @@ class RecoverCommandIT extends ClusterFixture {
                 cluster.killNode(nodeId);
                 peerAddresses.remove(nodeId);
             }
+            deleteWatermarks("n3");
             cluster.restartNode("n3");
             Polling.waitUntil(
                     () -> Files.readString(cluster.getLogFile("n3")).contains("fairbuzz recover"),
@@ -69,6 +75,23 @@ class RecoverCommandIT extends ClusterFixture {
             cluster.restartNode("n3");
             cluster.waitUntilReady("n3");
             assertThat(host.awaitRuling(expectedRuling.roomId(), 1).join()).isEqualTo(expectedRuling);
+        }
+    }
+
+    /** Has the effect of a reboot, after which a replica cannot prove that its disk is current. */
+    private void deleteWatermarks(String nodeId) throws IOException {
+        String dataDirectory = directory.resolve(nodeId).toRealPath() + "/";
+        try (Stream<Path> files =
+                Files.list(Path.of("/dev/shm/fairbuzz-" + Files.getAttribute(directory, "unix:uid")))) {
+            for (Path file : files.toList()) {
+                try {
+                    if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(dataDirectory)) {
+                        Files.delete(file);
+                    }
+                } catch (NoSuchFileException _) {
+                    // A node of another test has replaced it.
+                }
+            }
         }
     }
 
