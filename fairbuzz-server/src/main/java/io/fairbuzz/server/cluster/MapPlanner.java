@@ -90,8 +90,10 @@ final class MapPlanner {
                 .filter(member -> !requestedDraining.getOrDefault(member.nodeId(), member.draining()))
                 .toList();
         long machineCount = ReplicaPlacer.countMachines(remainingMembers);
-        int requiredCount =
-                Math.max(config.replicationFactor(), config.founders().size());
+        // A group keeps its size when the setting changes.
+        int requiredCount = map.getAssignments().stream()
+                .mapToInt(assignment -> assignment.getTarget().size())
+                .reduce(Math.max(config.replicationFactor(), config.founders().size()), Math::max);
         if (draining && machineCount < requiredCount) {
             return "draining " + nodeId + " would leave " + machineCount + " available machines, but the replicas need "
                     + requiredCount + "; add a node first";

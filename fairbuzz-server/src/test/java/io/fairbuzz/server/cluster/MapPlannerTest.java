@@ -376,4 +376,14 @@ class MapPlannerTest {
                 .hasSize(8)
                 .allSatisfy(shard -> assertThat(shard.replicas()).hasSize(5));
     }
+
+    @Test
+    void drainNeedsMachinesForShardsThatPredateALowerReplicationFactor() {
+        PlannerFixture cluster = new PlannerFixture(5, 5, List.of(), 1);
+        cluster.addNodes(5, Integer.MAX_VALUE, 1);
+        cluster.runSeconds(10);
+        MapPlanner plannerWithFactor3 = new PlannerFixture(3, 5, List.of(), 1).planner;
+
+        assertThat(plannerWithFactor3.requestDraining(cluster.map, "n5", true)).contains("the replicas need 5");
+    }
 }
