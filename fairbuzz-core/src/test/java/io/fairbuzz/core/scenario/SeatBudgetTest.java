@@ -19,6 +19,16 @@ class SeatBudgetTest {
     }
 
     @Test
+    void aGatewayAtItsConnectionLimitRefusesOnlyNewSeats() {
+        resident.session.onClosed(false);
+        shard.gatewayA.core.refuseSeatsWhile(() -> true);
+
+        assertThat(shard.joinPlayer(shard.gatewayA, "visitor").frames).containsExactly("close OVERLOADED");
+        assertThat(shard.joinPlayer(shard.gatewayA, "resident").frames).containsExactly("welcome");
+        assertThat(shard.joinPlayer(shard.gatewayB, "visitor").frames).containsExactly("welcome");
+    }
+
+    @Test
     void departedVisitorsLeaveHalfOfTheBudgetToNewPlayers() {
         shard.maxSeatCount = 8;
         for (int index = 0; index < 10; index++) {

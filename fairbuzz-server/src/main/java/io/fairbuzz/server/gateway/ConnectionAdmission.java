@@ -1,28 +1,37 @@
 package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.core.timing.PendingHandshakes;
+import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts and limits the connections of a client port. Players may use 95% of them, and players and hosts together 98%.
- * Any other connection is evictable: above 99%, each new connection closes the oldest such one. So a full node still
+ * Counts and limits the connections of a client port. Players and spectators may use 95% of them, and 97% together with
+ * hosts. At either limit, a player replaces the newest spectator. Without one, the player may use a reserve up to 98%,
+ * in which the primary admits only those who have a seat.
+ *
+ * <p>Any other connection is evictable: above 99%, each new connection closes the oldest such one. So a full node still
  * serves health checks and hosts, and can tell further players to try their next endpoint. Thread-safe.
  */
 final class ConnectionAdmission {
+    static final String LIMIT_CLOSE_REASON = "connection limit reached";
+
     final ConnectionBudget unsentFrames;
 
     private final int maxConnectionCount;
     private final int evictionThreshold;
     private final int maxProtectedCount;
+    private final int maxProtectedCountWithReserve;
     private final int maxPlayerCount;
     private final PendingHandshakes handshakes;
     private final MeterRegistry meterRegistry;
@@ -34,13 +43,24 @@ final class ConnectionAdmission {
     /** Oldest first. Guarded by {@code this}. */
     private final SequencedSet<Channel> evictableChannels = new LinkedHashSet<>();
 
+    // The protected connections, which excludes those that are closing. Guarded by this.
+    private final Set<PlayerChannel> players = new HashSet<>();
+    private final SequencedSet<PlayerChannel> spectators = new LinkedHashSet<>();
+    private final Set<Channel> hosts = new HashSet<>();
+
+    /** How many more connections may join outside the reserve; negative while the reserve is in use. */
+    private volatile int freeSlotCount;
+
+    private volatile boolean fullOfPlayers;
+
     ConnectionAdmission(
             int maxConnectionCount, MemoryLimits limits, PendingHandshakes handshakes, MeterRegistry meterRegistry) {
         this.handshakes = handshakes;
         this.unsentFrames = new ConnectionBudget("player_frames", limits.playerFrameBytes(), meterRegistry);
         this.maxConnectionCount = maxConnectionCount;
         this.evictionThreshold = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 100);
-        this.maxProtectedCount = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 50);
+        this.maxProtectedCount = maxConnectionCount - (int) Math.ceilDiv(3L * maxConnectionCount, 100);
+        this.maxProtectedCountWithReserve = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 50);
         this.maxPlayerCount = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 20);
         this.meterRegistry = meterRegistry;
         this.rejections = Counter.builder("fairbuzz.gateway.rejected.connections")
@@ -56,6 +76,7 @@ final class ConnectionAdmission {
         Gauge.builder("fairbuzz.gateway.player.connections.limit", () -> maxPlayerCount)
                 .description("Maximum count of player connections")
                 .register(meterRegistry);
+        updateOccupancy();
     }
 
     /** Returns whether a newly accepted {@code channel} is within the limit, and if so counts it until it closes. */
@@ -93,26 +114,68 @@ final class ConnectionAdmission {
 
     /** Called when {@code channel} has shown an API key. */
     synchronized void registerHost(Channel channel) {
-        if (connectionCount.get() - evictableChannels.size() < maxProtectedCount) {
-            evictableChannels.remove(channel);
+        if (getProtectedCount() < maxProtectedCount && evictableChannels.remove(channel)) {
+            hosts.add(channel);
+            updateOccupancy();
+            channel.closeFuture().addListener(_ -> removeHost(channel));
         }
     }
 
-    /** Returns whether another player may join, and otherwise records the refusal. */
-    boolean checkPlayerCapacity(GatewayEventLoop loop) {
-        boolean hasCapacity = playerCount.get() < maxPlayerCount;
+    /** Returns whether a player with a seat could join, and otherwise records the refusal. */
+    synchronized boolean checkPlayerCapacity(GatewayEventLoop loop) {
+        boolean hasCapacity = !spectators.isEmpty() || getProtectedCount() < maxProtectedCountWithReserve;
         if (!hasCapacity) {
             recordRejection(loop);
         }
         return hasCapacity;
     }
 
-    /** Counts {@code channel}, which has shown a valid token, as a player's until it closes. */
-    void registerPlayer(Channel channel) {
-        removeEvictable(channel);
-        handshakes.recordCompletion(channel);
+    /**
+     * Returns whether {@code joining}, which has shown a valid token, is within the limits, and if so protects it until
+     * {@link #releasePlayer}. A spectator's refusal is no overload, because it keeps no player from joining.
+     */
+    synchronized boolean tryAdmitPlayer(PlayerChannel joining, boolean spectator) {
+        if (!spectator && !checkPlayerCapacity(joining.loop)) {
+            return false;
+        }
+        handshakes.recordCompletion(joining.channel);
+        hosts.remove(joining.channel); // A proxy may reuse a host's connection.
+        updateOccupancy();
+        if (freeSlotCount <= 0 && spectator) {
+            rejections.increment();
+            return false;
+        }
+        if (freeSlotCount <= 0 && !spectators.isEmpty()) {
+            PlayerChannel replaced = spectators.removeLast();
+            evictions.increment();
+            replaced.loop.executeUnlessStopped(() -> replaced.close(CloseCodes.TRY_NEXT_ENDPOINT, LIMIT_CLOSE_REASON));
+        }
+        (spectator ? spectators : players).add(joining);
+        evictableChannels.remove(joining.channel);
+        updateOccupancy();
         playerCount.incrementAndGet();
-        channel.closeFuture().addListener(_ -> playerCount.decrementAndGet());
+        joining.channel.closeFuture().addListener(_ -> playerCount.decrementAndGet());
+        return true;
+    }
+
+    /** Makes {@code closing} evictable, so that a client which delays the close holds no slot. Call on its event loop. */
+    synchronized void releasePlayer(PlayerChannel closing) {
+        players.remove(closing);
+        spectators.remove(closing);
+        hosts.remove(closing.channel);
+        updateOccupancy();
+        if (closing.channel.isOpen()) {
+            evictableChannels.add(closing.channel);
+        }
+    }
+
+    /** Returns whether a further player would need the reserve, or be refused. */
+    boolean isFullOfPlayers() {
+        return fullOfPlayers;
+    }
+
+    boolean isReserveInUse() {
+        return freeSlotCount < 0;
     }
 
     int getPlayerCount() {
@@ -125,6 +188,21 @@ final class ConnectionAdmission {
                 .tag("code", Integer.toString(closeCode))
                 .register(meterRegistry)
                 .increment();
+    }
+
+    private int getProtectedCount() {
+        return players.size() + spectators.size() + hosts.size();
+    }
+
+    private void updateOccupancy() {
+        freeSlotCount =
+                Math.min(maxPlayerCount - players.size() - spectators.size(), maxProtectedCount - getProtectedCount());
+        fullOfPlayers = freeSlotCount <= 0 && spectators.isEmpty();
+    }
+
+    private synchronized void removeHost(Channel channel) {
+        hosts.remove(channel);
+        updateOccupancy();
     }
 
     private void recordRejection(GatewayEventLoop loop) {

@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The game logic of one event loop, as the socket layer sees it. All calls come from that loop. */
 interface PlayerService {
-    /** Returns the listener for {@code channel}, or null after closing {@code channel} to refuse the join. */
+    /**
+     * Returns the listener for {@code channel}, or null after closing {@code channel} to refuse the join. Calls
+     * {@link PlayerChannel#tryAdmitJoin} once the token is verified.
+     */
     @Nullable
     PlayerListener acceptJoin(PlayerChannel channel, ClientMessage.Join join);
 

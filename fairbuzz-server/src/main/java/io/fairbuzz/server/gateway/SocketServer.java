@@ -73,7 +73,8 @@ final class SocketServer implements AutoCloseable {
             throws IOException {
         admission = new ConnectionAdmission(options.maxConnectionCount(), limits, handshakes, options.meterRegistry());
         anonymousInput = new ConnectionBudget("anonymous_input", limits.anonymousInputBytes(), options.meterRegistry());
-        eventLoops = createEventLoops(options.eventLoopCount(), useEpoll, new RoundStages(options.meterRegistry()));
+        eventLoops = createEventLoops(
+                options.eventLoopCount(), useEpoll, new RoundStages(options.meterRegistry()), admission);
         AcceptThrottle acceptThrottle = new AcceptThrottle();
         for (EventExecutor executor : eventLoops) {
             GatewayEventLoop loop = (GatewayEventLoop) executor;
@@ -143,12 +144,13 @@ final class SocketServer implements AutoCloseable {
                         new UpgradeHandler(channel, options.httpInitializer(), admission, handshakeTimeout));
     }
 
-    private static EventLoopGroup createEventLoops(int count, boolean useEpoll, RoundStages stages) {
+    private static EventLoopGroup createEventLoops(
+            int count, boolean useEpoll, RoundStages stages, ConnectionAdmission admission) {
         // The handler factory is unused: each loop creates its own around its DrainTracker.
         return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("gateway"), NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
-                return new GatewayEventLoop(this, executor, useEpoll, stages);
+                return new GatewayEventLoop(this, executor, useEpoll, stages, admission);
             }
         };
     }

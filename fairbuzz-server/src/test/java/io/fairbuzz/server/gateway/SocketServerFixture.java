@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class SocketServerFixture {
     static final ServerMessage WELCOME = new ServerMessage.Welcome("room", "player", List.of());
     static final ClientMessage JOIN = new ClientMessage.Join("token", "session");
+    static final ClientMessage SPECTATOR_JOIN = new ClientMessage.Join("spectator-token", "session");
 
     record Arrival(ClientMessage message, long earliestMicros, long latestMicros, int joinedCount) {}
 
@@ -84,8 +85,12 @@ abstract class SocketServerFixture {
     }
 
     RawWebSocket joinPlayer() throws Exception {
+        return completeJoin(JOIN);
+    }
+
+    RawWebSocket completeJoin(ClientMessage join) throws Exception {
         RawWebSocket client = connectClient().upgradeConnection();
-        client.sendMessage(JOIN);
+        client.sendMessage(join);
         assertThat(client.readMessage()).isEqualTo(WELCOME);
         return client;
     }
@@ -120,6 +125,9 @@ abstract class SocketServerFixture {
     private final class RecordingService implements PlayerService, PlayerListener {
         @Override
         public PlayerListener acceptJoin(PlayerChannel channel, ClientMessage.Join join) {
+            if (!channel.tryAdmitJoin(join.equals(SPECTATOR_JOIN))) {
+                return null;
+            }
             channels.add(channel);
             channel.sendMessage(WELCOME);
             return this;

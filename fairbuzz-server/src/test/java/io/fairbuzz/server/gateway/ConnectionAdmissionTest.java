@@ -1,0 +1,94 @@
+package io.fairbuzz.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A port of 100 connections, so that counts are percentages. */
+@Timeout(60)
+class ConnectionAdmissionTest extends SocketServerFixture {
+    ConnectionAdmissionTest() {
+        super(true, false);
+    }
+
+    @BeforeEach
+    @Override
+    void startDefaultServer() throws IOException {
+        startServer(100, Duration.ofSeconds(30));
+    }
+
+    @Test
+    void playerReplacesTheNewestSpectatorOfAFullPort() throws Exception {
+        RawWebSocket newestSpectator = completeJoins(SPECTATOR_JOIN, 95);
+        assertRefused(SPECTATOR_JOIN);
+
+        joinPlayer();
+
+        assertThat(newestSpectator.readCloseCode()).isEqualTo(CloseCodes.TRY_NEXT_ENDPOINT);
+        assertThat(loop.getAdmission().isFullOfPlayers()).isFalse();
+        assertThat(loop.getAdmission().isReserveInUse()).isFalse();
+        assertRefused(SPECTATOR_JOIN);
+    }
+
+    @Test
+    void portFullOfPlayersIsOverloadedWithoutARefusalAndHasAReserve() throws Exception {
+        completeJoins(JOIN, 95);
+        assertThat(loop.submit(() -> loop.isOverloaded(GatewayEventLoop.getNowMicros()))
+                        .get())
+                .isTrue();
+        assertThat(loop.getAdmission().isReserveInUse()).isFalse();
+
+        completeJoins(JOIN, 3);
+
+        assertThat(loop.getAdmission().isReserveInUse()).isTrue();
+        assertRefused(JOIN);
+    }
+
+    @Test
+    void clientThatDelaysItsCloseHoldsNoSlot() throws Exception {
+        completeJoins(JOIN, 98);
+        PlayerChannel closing = channels.take();
+        loop.submit(() -> closing.close(CloseCodes.TRY_NEXT_ENDPOINT, "overloaded"))
+                .get();
+
+        joinPlayer();
+
+        assertRefused(JOIN);
+    }
+
+    @Test
+    void hostsAndLaterPlayersLeaveConnectionsForHealthChecks() throws Exception {
+        for (int index = 0; index < 6; index++) {
+            connectClient().sendRequest("/v1/feeds", "Authorization: key\r\n");
+        }
+        completeJoins(JOIN, 92);
+
+        assertRefused(JOIN);
+        for (int index = 0; index < 5; index++) {
+            assertThat(connectClient().sendRequest("/healthz", "")).startsWith("HTTP/1.1 204");
+        }
+        assertThat(clients.getFirst().sendRequest("/v1/feeds", "")).startsWith("HTTP/1.1 204");
+    }
+
+    /** Returns the last connection. */
+    private RawWebSocket completeJoins(ClientMessage join, int connectionCount) throws Exception {
+        for (int index = 0; index < connectionCount; index++) {
+            completeJoin(join);
+        }
+        return clients.getLast();
+    }
+
+    private void assertRefused(ClientMessage join) throws Exception {
+        RawWebSocket client = connectClient().upgradeConnection();
+        client.sendMessage(join);
+        RawWebSocket.Frame frame = client.readFrame();
+        assertThat(frame.firstByte()).isEqualTo(RawWebSocket.FINAL_CLOSE);
+        assertThat((int) frame.payload().getShort()).isEqualTo(CloseCodes.TRY_NEXT_ENDPOINT);
+    }
+}

@@ -1,0 +1,28 @@
+# A seated player at the connection limit
+
+Found by a stress tester, in two forms.
+
+- Screens with one spectator token filled every node. The fastest player's connection was reset, a screen took the slot, and
+  every rejoin got close code 4002. The reconnect allowance ran out, and the slower player won, verified.
+- Hosts held 6% of the connections before the players came. No connection stayed evictable, so the node reset every health check.
+
+## Cause
+
+One count covered spectators, new players and seated players, and was checked before the token was read. The limit for players
+and hosts together was checked only when a host arrived. A full node reported overload only for 500 ms after each refusal.
+
+## Fix
+
+The token is read first, and both limits apply to every join. At a limit, a player replaces the newest spectator, so that a
+studio's own screen outlasts a flood. Without a spectator, the player uses a reserve. The gateway cannot tell who has a seat, so
+while the reserve is in use it reports `overloaded`, and the primary refuses new seats. A closing connection holds no slot.
+
+A node that is full of players reports overload throughout, which stops the reconnect allowance. A spectator's refusal no
+longer does, because one viewer could otherwise hold every question to its time limit.
+
+Tests: `ConnectionAdmissionTest`, `SeatBudgetTest`.
+
+## Cost
+
+Hosts and players together are protected up to 97% of the connections instead of 98%. While the primary's node is full of players, a
+question waits for a disconnected player up to its time limit.
