@@ -175,7 +175,7 @@ class PrizeShowIT extends QuizFixture {
         var third = connectPlayer(grant, 0, "session");
         assertThat(third.closeReason.get()).isEqualTo("token_expired");
         assertThat(third.closeCode.get()).isEqualTo(4001);
-        assertThat(host.getRoom(roomId).get().playerCount()).isZero();
+        assertThat(host.getRoom(roomId).get().playerCount()).isEqualTo(1);
     }
 
     @Test

@@ -14,6 +14,9 @@ final class TokenExpiries {
     /** A gateway reports an expiry at its next check of the connection, and the primary sends prompts until then. */
     private static final long MAX_REPORT_DELAY_MICROS = 30_000_000;
 
+    /** Clients replace a connection attempt sooner. */
+    private static final long MAX_JOIN_DELAY_MICROS = 10_000_000;
+
     private final Roster roster;
     private final Map<Attachment, Player> expiredConnections = new LinkedHashMap<>();
 
@@ -39,6 +42,11 @@ final class TokenExpiries {
         long graceMicros = wasPrompted ? MAX_REPORT_DELAY_MICROS : 0;
         long ageMicros = open.getAge().getMaxMicros(now);
         return ageMicros == Durations.UNKNOWN || ageMicros + graceMicros >= -join.tokenLifetimeMicros();
+    }
+
+    /** Returns whether the client may have got a new token while {@code join} was on its way. */
+    static boolean hasJustExpired(GatewayMessage.Join join) {
+        return -join.tokenLifetimeMicros() <= MAX_JOIN_DELAY_MICROS;
     }
 
     /** Requires that the connection is welcomed. */

@@ -65,6 +65,43 @@ class RejoinTest {
         assertThat(joinWithExpiry(expiresAt).frames).containsExactly("close TOKEN_EXPIRED");
     }
 
+    @Test
+    void sessionKeepsItsSeatWhileItReplacesAnExpiredToken() {
+        long expiresAt = shard.now + 5_000_000;
+        var other = shard.joinPlayer(shard.gatewayA, "other");
+        joinWithExpiry(expiresAt).session.onClosed(false);
+        shard.advanceMillis(6000);
+        var refused = joinWithExpiry(expiresAt);
+        shard.advanceMillis(1000);
+        assertThat(refused.frames).containsExactly("close TOKEN_EXPIRED");
+        shard.openQuestion(1, 600);
+        shard.runAfter(400, () -> other.sendAnswer(400));
+        shard.advanceMillis(4000);
+
+        var renewed = shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(250);
+        assertThat(renewed.frames).containsExactly("welcome", "prompt 1");
+        renewed.sendAnswer(250);
+        shard.advanceMillis(50);
+        assertThat(other.ruling.summary().winner()).isEqualTo("player");
+    }
+
+    @Test
+    void repeatedJoinsWithAnExpiredTokenDelayNoLaterQuestion() {
+        long expiresAt = shard.now + 200_000;
+        var other = shard.joinPlayer(shard.gatewayA, "other");
+        joinWithExpiry(expiresAt).session.onClosed(false);
+        for (int attempt = 0; attempt < 15; attempt++) {
+            shard.advanceMillis(4000);
+            joinWithExpiry(expiresAt);
+        }
+        shard.openQuestion(1, 600);
+        shard.runAfter(400, () -> other.sendAnswer(400));
+        shard.advanceMillis(450);
+
+        assertThat(other.ruling).isNotNull();
+    }
+
     private TestConnection joinWithExpiry(long expiresAt) {
         var connection = new TestConnection(shard);
         connection.session = shard.gatewayB.core.joinRoom(
