@@ -24,8 +24,12 @@ class SeatBudgetTest {
         shard.gatewayA.core.refuseSeatsWhile(() -> true);
 
         assertThat(shard.joinPlayer(shard.gatewayA, "visitor").frames).containsExactly("close OVERLOADED");
-        assertThat(shard.joinPlayer(shard.gatewayA, "resident").frames).containsExactly("welcome");
-        assertThat(shard.joinPlayer(shard.gatewayB, "visitor").frames).containsExactly("welcome");
+        TestConnection returning = shard.joinPlayer(shard.gatewayA, "resident");
+        TestConnection redirected = shard.joinPlayer(shard.gatewayB, "visitor");
+        shard.advanceMillis(100);
+
+        assertThat(returning.frames).containsExactly("welcome");
+        assertThat(redirected.frames).containsExactly("welcome");
     }
 
     @Test
