@@ -10,7 +10,7 @@ with a stalled uplink also kept getting pings, so it had no reason to dial again
 
 **Fix.** The guess no longer ends any wait.
 
-- A connection that was silent since the prompt gets the maximum allowance, and its answer is not refused for the delay.
+- A connection whose path was silent since the prompt gets the maximum allowance, and its answer is not refused for the delay.
 - While it is silent, it cannot expire or become away, unless control pongs show that only the page's script has stopped.
 - After 3 s of unanswered pings it is closed with 4002, and the player is awaited for the rest of one reconnect allowance.
 - A pong that a stall held together with the prompt starts the answer window; before, it ended the wait.
@@ -30,5 +30,5 @@ no longer excuses a stall for being short or hitting few connections; only one t
 | Before | 228 | 87 | 1,027 |
 | After | 726 | 85 | 9,601 |
 
-A player who vanishes without a close now holds one question for about 8 s instead of 1.6 s, and a frozen page for 3.6 s.
+A player who vanishes without a close now holds one question for about 8 s instead of 1.6 s.
 With `min_allowance_ms=0`, wrong winners fell from 38 to 0.

@@ -114,9 +114,9 @@ final class PromptDelivery {
         }
     }
 
-    /** A connection that has been silent since the prompt has disproved its prediction, and a resumed one has none. */
+    /** A connection that has stalled since the prompt has disproved its prediction, and a resumed one has none. No deadline passes during a stall. */
     void raiseAllowance(long now, RoomSettings settings) {
-        long micros = kind == Kind.RESUMED || prober.clock.wasSilentSince(sentEarliest)
+        long micros = kind == Kind.RESUMED || prober.clock.hasStallEndedSince(sentEarliest)
                 ? settings.maxLinkDelayMicros()
                 : prober.estimator.getAllowanceMicros(now, settings);
         allowanceMicros = Math.max(allowanceMicros, micros);

@@ -152,7 +152,7 @@ class DisturbanceTest {
         shard.advanceMillis(5000);
         fastest.scriptDelayMillis = 600_000;
         openQuestionAndAnswer();
-        shard.advanceMillis(4300);
+        shard.advanceMillis(2300);
 
         assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
     }

@@ -73,7 +73,7 @@ class ReloadTest {
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
         other.sendAnswer(300);
-        shard.advanceMillis(3400);
+        shard.advanceMillis(2300);
         assertThat(other.ruling).isNotNull();
     }
 
