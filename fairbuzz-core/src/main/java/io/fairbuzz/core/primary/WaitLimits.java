@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  */
 final class WaitLimits {
     /** A limit whose clock has stopped just short of it is checked at this interval. */
-    private static final long MIN_CHECK_INTERVAL_MICROS = 25_000;
+    static final long MIN_CHECK_INTERVAL_MICROS = 25_000;
 
     private final Roster roster;
     private final ServiceClock clock;

@@ -11,9 +11,9 @@ public final class NormalCloses {
     /** Closes within this time count as simultaneous. */
     public static final long INTERVAL_MICROS = 200_000;
 
-    // A proxy's close: this many players, plus one for each such number of connections.
+    // A proxy's close hits a quarter of the node's connections, within these limits.
     private static final int MIN_PLAYER_COUNT = 2;
-    private static final int CONNECTIONS_PER_USUAL_LEAVE = 50;
+    private static final int MAX_PLAYER_COUNT = 100;
 
     /** Oldest first. */
     private final SequencedMap<String, Long> closeTimesByPlayer = new LinkedHashMap<>();
@@ -25,7 +25,7 @@ public final class NormalCloses {
         while (closeTimesByPlayer.firstEntry().getValue() < now - INTERVAL_MICROS) {
             closeTimesByPlayer.pollFirstEntry();
         }
-        if (closeTimesByPlayer.size() >= MIN_PLAYER_COUNT + connectionCount / CONNECTIONS_PER_USUAL_LEAVE) {
+        if (closeTimesByPlayer.size() >= Math.clamp(connectionCount / 4, MIN_PLAYER_COUNT, MAX_PLAYER_COUNT)) {
             massCloseAt = Math.max(massCloseAt, now);
         }
     }

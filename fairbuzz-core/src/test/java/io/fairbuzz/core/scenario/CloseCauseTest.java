@@ -58,7 +58,7 @@ class CloseCauseTest {
     }
 
     @Test
-    void normalCloseOfManyKeepsTheirSeatsUntilTheEndOfTheWait() {
+    void normalCloseOfManyKeepsTheirSeatsForOneReconnectAllowance() {
         TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
         fastest.session.onNormalClose();
         shard.advanceMillis(100);
@@ -69,8 +69,28 @@ class CloseCauseTest {
         assertWinAfterRejoin();
         assertThat(getSeatCount()).isEqualTo(3);
 
-        shard.advanceMillis(13_000);
+        shard.advanceMillis(3200);
         assertThat(getSeatCount()).isEqualTo(2);
+    }
+
+    @Test
+    void normalCloseOfEveryPlayerGivesUpTheSeatsAlthoughNoClientIsHeard() {
+        shard.joinPlayer(shard.gatewayA, "neighbor").session.onNormalClose();
+        fastest.session.onNormalClose();
+        other.session.onNormalClose();
+        shard.advanceMillis(9200);
+
+        assertThat(getSeatCount()).isZero();
+    }
+
+    @Test
+    void normalCloseOfAFewAmongManyGivesUpTheSeatsAtOnce() {
+        shard.joinSpectators(shard.gatewayA, 12);
+        shard.joinPlayer(shard.gatewayA, "neighbor").session.onNormalClose();
+        fastest.session.onNormalClose();
+        shard.advanceMillis(400);
+
+        assertThat(getSeatCount()).isOne();
     }
 
     @Test
