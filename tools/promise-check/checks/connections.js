@@ -7,6 +7,8 @@ import { getFrames, isExcluded, overlapsInterval, RECONNECT_ALLOWANCE_MS } from 
 const ANSWER_FRAME_TIMEOUT_MS = 500;
 /** The frames that follow a welcome arrive within this time. */
 const REPLAY_TIMEOUT_MS = 2000;
+/** After a reconnect, the rulings of this many earlier questions may precede the latest one, in order. */
+const MAX_MISSED_RULING_COUNT = 8;
 const JOIN_TIMEOUT_MS = 10_000;
 /** These faults separate no gateway from its primary. */
 const CLIENT_SIDE_ACTIONS = ['stall_clients', 'reset_clients', 'client_partition', 'proxy_pause', 'proxy_kill'];
@@ -159,9 +161,14 @@ export const CONNECTION_CHECKS = [
           const wasLatest =
             rulingSeenAt < connection.at && model.getRound(roomId, question + 1).rulingSeenAt >= connection.at;
           if (wasLatest && received.some(({ at }) => at > welcomedAt + REPLAY_TIMEOUT_MS)) {
+            const index = questions.findIndex((replayed) => replayed >= question);
+            const missed = questions.slice(0, Math.max(0, index));
             expect(
-              questions.find((replayed, index) => replayed >= question || !(replayed < questions[index + 1])) >=
-                question,
+              index >= 0 &&
+                missed.every(
+                  (replayed, offset) =>
+                    replayed >= question - MAX_MISSED_RULING_COUNT && replayed < questions[offset + 1],
+                ),
               () => `${name} did not follow the welcome of connection ${connectionId}`,
             );
           } else if (welcomedAt < requestedAt && question < lastPrompt) {

@@ -260,6 +260,31 @@ test("only the starvation of a connection's own node exempts a late frame, and o
   }
 });
 
+test('the latest ruling follows a welcome, after only recent rulings in ascending order', () => {
+  for (const [questions, expected] of /** @type {[number[], string][]} */ ([
+    [[3], 'PASS'],
+    [[1, 2, 3], 'PASS'],
+    [[], 'FAIL'],
+    [[1, 2], 'FAIL'],
+    [[2, 1, 3], 'FAIL'],
+    [[2, 2, 3], 'FAIL'],
+    [[3 - 9, 3], 'FAIL'],
+  ])) {
+    const connectionId = 6;
+    const frames = [
+      { type: 'welcome' },
+      ...questions.map((question) => ({ ...findFrame(createHistory(), 'ruling'), question })),
+    ];
+    const events = [
+      ...createHistory(),
+      { kind: 'connect', at: 5000, connectionId, roomId: 'r', playerId: 'slow', sessionId: 's', nodeId: 'n3' },
+      ...frames.map((frame) => ({ kind: 'received', at: 5010, connectionId, frame })),
+      { kind: 'received', at: 7500, connectionId, frame: { type: 'ping', id: 1, next_ms: 6000 } },
+    ];
+    assert.equal(getVerdict(events, 'C3 rulings_reach_players'), expected, `questions=${questions}`);
+  }
+});
+
 test('close code 4004 is correct only for a join that is overdue', () => {
   for (const [joinAt, expected] of Object.entries({ 9000: 'FAIL', 11_000: 'PASS' })) {
     const events = [
