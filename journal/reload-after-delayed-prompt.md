@@ -4,7 +4,6 @@
 
 **Cause.** The SDK took the larger of the stored time and `elapsed_us`, which counts from the opening.
 
-**Fix.** The stored origin decides, unless it shows a step of the wall clock. A small backward step during a reload now shortens
-the time; the server sees that as unexplained delay.
+**Fix.** The stored origin decides, unless it shows a step of the wall clock. See also backward-clock-step.md.
 
 **Test.** "a reload after 2 s continues from the first display..." in `reloads.test.js`.

@@ -1,4 +1,4 @@
-import { MAX_WALL_CLOCK_CORRECTION_MS, Stopwatch } from './stopwatch.js';
+import { CLOCK_RESOLUTION_MS, getBackwardStepMs, MAX_WALL_CLOCK_CORRECTION_MS, Stopwatch } from './stopwatch.js';
 /** @import { Answer, Pass, Prompt } from './messages.js' */
 
 /** A page that gets no animation frame within this time is treated as hidden. */
@@ -36,6 +36,7 @@ const INPUT_DISPATCH_GRACE_MS = 25;
 /**
  * @typedef {object} RoundListener
  * @property {() => void} onDisplay
+ * @property {() => void} onClockStep The snapshot's `originEpochMs` has changed.
  * @property {(submission: Answer | PassEvent) => void} onSubmit Called at most once.
  */
 
@@ -56,6 +57,8 @@ export class Round {
   #display;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
+  /** @type {ReturnType<typeof setInterval> | undefined} */
+  #clockTimer;
 
   /**
    * @param {Prompt} prompt
@@ -157,6 +160,7 @@ export class Round {
 
   close() {
     this.#isOpen = false;
+    clearInterval(this.#clockTimer);
     clearTimeout(this.#timer);
   }
 
@@ -221,12 +225,26 @@ export class Round {
     const stopwatch = new Stopwatch(displayedAtMs - this.#getInitialElapsedMs(displayedAtMs));
     this.#display = { atMs: displayedAtMs, stopwatch };
     this.#schedulePass();
+    this.#watchWallClock(stopwatch);
     this.#listener.onDisplay();
   }
 
   /**
+   * A later document cannot observe a step that preceded its start.
+   * @param {Stopwatch} stopwatch
+   */
+  #watchWallClock(stopwatch) {
+    let originEpochMs = stopwatch.getOriginEpochMs();
+    this.#clockTimer = setInterval(() => {
+      if (Math.abs(stopwatch.getOriginEpochMs() - originEpochMs) <= CLOCK_RESOLUTION_MS) return;
+      originEpochMs = stopwatch.getOriginEpochMs();
+      this.#listener.onClockStep();
+    }, CLOCK_RESOLUTION_MS);
+  }
+
+  /**
    * `elapsed_us` includes the first prompt's delay and omits the repeated prompt's. So the earlier session's origin
-   * replaces it, unless the wall clock has stepped.
+   * replaces it, except as far as the wall clock's rounding or a step explains the difference.
    * @param {number} displayedAtMs
    */
   #getInitialElapsedMs(displayedAtMs) {
@@ -234,7 +252,9 @@ export class Round {
     if (this.#previous?.originEpochMs === undefined) return serverElapsedMs;
     const localElapsedMs = new Stopwatch(displayedAtMs).getOriginEpochMs() - this.#previous.originEpochMs;
     const isClockStep = localElapsedMs < 0 || localElapsedMs - serverElapsedMs > MAX_WALL_CLOCK_CORRECTION_MS;
-    return isClockStep ? serverElapsedMs : localElapsedMs;
+    if (isClockStep) return serverElapsedMs;
+    const missingMs = Math.max(0, serverElapsedMs - localElapsedMs);
+    return localElapsedMs + (missingMs <= CLOCK_RESOLUTION_MS ? missingMs : Math.min(missingMs, getBackwardStepMs()));
   }
 
   #getTimeToCutoffMs() {

@@ -200,6 +200,7 @@ export class Session {
         this.#pool.send({ type: 'displayed', question });
         this.#store?.saveRound(round.createSnapshot());
       },
+      onClockStep: () => this.#store?.saveRound(round.createSnapshot()),
       onSubmit: (submission) => {
         if (submission.type === 'answer') this.#outbox.add(submission);
         else this.#pool.send({ type: 'pass', question });

@@ -1,4 +1,7 @@
-/** Exceeds the rounding error of two clocks with a 100 ms resolution, the coarsest that browsers use. */
+/** The coarsest resolution that browsers use. */
+export const CLOCK_RESOLUTION_MS = 100;
+
+/** Exceeds the rounding error of two clocks with `CLOCK_RESOLUTION_MS`. */
 const SLEEP_THRESHOLD_MS = 250;
 
 /**
@@ -24,10 +27,19 @@ export class Stopwatch {
     return timestampMs - this.#originMs + (hasSlept ? missingMs : 0);
   }
 
-  /** Returns the origin on the `Date.now()` clock, the only clock that two documents share. */
+  /** Returns the origin on the `Date.now()` clock, the only clock that two documents share. It follows a backward step. */
   getOriginEpochMs() {
-    return this.#originMs + this.#wallClockOffsetMs;
+    return this.#originMs + this.#wallClockOffsetMs - getBackwardStepMs(this.#wallClockOffsetMs);
   }
+}
+
+/**
+ * Returns how far the wall clock has stepped back since it had `earlierOffsetMs`, by default at the document's start.
+ * @param {number} earlierOffsetMs A value of `Date.now() - performance.now()`.
+ */
+export function getBackwardStepMs(earlierOffsetMs = performance.timeOrigin) {
+  const stepMs = earlierOffsetMs - getWallClockOffsetMs();
+  return stepMs > CLOCK_RESOLUTION_MS ? stepMs : 0;
 }
 
 function getWallClockOffsetMs() {

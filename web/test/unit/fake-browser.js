@@ -98,6 +98,8 @@ export class FakeBrowser {
   monotonicMs = 5000;
   /** Changing this simulates sleep or a wall-clock step. */
   wallClockOffsetMs = 1_800_000_000_000;
+  /** `performance.timeOrigin`. A new document takes it from the wall clock. */
+  timeOriginMs = this.wallClockOffsetMs;
   document = { hidden: false };
   window = new EventTarget();
   network = Object.assign(new EventTarget(), { type: 'wifi' });
@@ -115,6 +117,7 @@ export class FakeBrowser {
     this.#timers = context.mock.timers;
     this.#timers.enable({ apis: ['setTimeout', 'setInterval'] });
     context.mock.method(performance, 'now', () => this.monotonicMs);
+    context.mock.getter(performance, 'timeOrigin', () => this.timeOriginMs);
     context.mock.method(Date, 'now', () => this.monotonicMs + this.wallClockOffsetMs);
     const { sockets } = this;
     Object.defineProperty(globalThis, 'navigator', { value: { connection: this.network }, configurable: true });

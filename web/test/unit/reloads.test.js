@@ -4,6 +4,9 @@ import { joinRoom } from '../../sdk/index.js';
 import { FakeBrowser } from './fake-browser.js';
 
 for (const { condition, elapsedUs, stepMs, expectedUs } of [
+  { condition: 'elapsed_us exceeds the local time', elapsedUs: 2_100_000, stepMs: 0, expectedUs: 2_250_000 },
+  { condition: 'the wall clock stepped by -1 s', elapsedUs: 2_000_000, stepMs: -1000, expectedUs: 2_150_000 },
+  { condition: 'a delayed prompt preceded a step by -1 s', elapsedUs: 5_800_000, stepMs: -1000, expectedUs: 2_150_000 },
   { condition: 'the first prompt was delayed', elapsedUs: 5_800_000, stepMs: 0, expectedUs: 2_150_000 },
   { condition: 'the local time exceeds elapsed_us', elapsedUs: 1_200_000, stepMs: 0, expectedUs: 2_150_000 },
   { condition: 'the wall clock stepped by +1 h', elapsedUs: 2_000_000, stepMs: 3_600_000, expectedUs: 2_150_000 },
@@ -21,6 +24,33 @@ for (const { condition, elapsedUs, stepMs, expectedUs } of [
     assert.notEqual(socket.getSent('join')[0].session_id, firstSession.socket.getSent('join')[0].session_id);
   });
 }
+
+test('a backward step of the wall clock before the next document starts gains no time', (context) => {
+  const browser = new FakeBrowser(context);
+  browser.startRound();
+  browser.advanceTime(1000);
+  browser.wallClockOffsetMs -= 1500;
+  browser.advanceTime(1000);
+  browser.timeOriginMs = browser.wallClockOffsetMs;
+  const { player, events } = browser.startRound({ elapsed_us: 5_800_000 });
+  browser.advanceTime(150);
+  player.answer(browser.createInputEvent());
+  assert.equal(events.answer[0].reaction_us, 2_150_000);
+});
+
+test(
+  'a backward step that no document observes gains no time',
+  { todo: 'needs the age of the first prompt' },
+  (context) => {
+    const browser = new FakeBrowser(context);
+    browser.startRound();
+    browser.advanceTime(2000);
+    browser.timeOriginMs = browser.wallClockOffsetMs -= 1000;
+    const { player, events } = browser.startRound({ elapsed_us: 2_000_000 });
+    player.answer(browser.createInputEvent());
+    assert.equal(events.answer[0].reaction_us, 2_000_000);
+  },
+);
 
 test('a new session resends the saved answer and accepts no other until the next question', (context) => {
   const browser = new FakeBrowser(context);
