@@ -93,7 +93,8 @@ export class Poller {
     this.#isStale ||= this.#error !== undefined || performance.now() - silentSinceMs > STALE_AFTER_MS;
     const notices = [];
     if (this.#isStale) notices.push(createElement('p', { class: 'banner failure' }, this.#describeFailure()));
-    if (liveUrl !== PAGE_BASE_URL) notices.push(createFailoverNotice(liveUrl));
+    // While the view is stale, `liveUrl` may be down too.
+    if (liveUrl !== PAGE_BASE_URL && !this.#isStale) notices.push(createFailoverNotice(liveUrl));
     updateChildren(getElement('notices'), notices);
     getElement('view').classList.toggle('stale', this.#isStale);
     updateNavigationLinks(liveUrl);

@@ -92,7 +92,9 @@ export class AnswerList {
     );
 
     const arrivalWinner =
-      hasMore || state.outcome?.judgements.length ? undefined : findWinnerByArrival(answers.filter(isAccepted));
+      hasMore || state.outcome?.judgements.length || state.outcome?.close_reason === 'time_limit'
+        ? undefined
+        : findWinnerByArrival(answers.filter(isAccepted));
     const flags = new Set(answers.flatMap((answer) => listFlags(answer, state)));
     const canJudge = !this.#selection?.isFinal && !state.outcome?.voided;
     const notes = [

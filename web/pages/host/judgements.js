@@ -1,6 +1,6 @@
 import { createElement } from '../shared/dom.js';
 import { showDialog } from './dialog.js';
-import { describeEvidence, isAccepted } from './evidence-text.js';
+import { describeEvidence } from './evidence-text.js';
 import { parseText } from './text-input.js';
 /** @import { QuestionState } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
@@ -11,11 +11,15 @@ const MAX_REASON_BYTES = 500;
  * @param {RoomContext} context
  * @param {number} question
  */
-export async function voidQuestion({ client, roomId, refreshView }, question) {
-  await confirmJudgement('Void', `question ${question}`, 'Nobody wins it, and the players are told.', (reason) =>
-    client.voidQuestion(roomId, question, reason),
+export async function voidQuestion({ client, roomId, refreshView, selectQuestion }, question) {
+  const isConfirmed = await confirmJudgement(
+    'Void',
+    `question ${question}`,
+    'Nobody wins it, and the players are told.',
+    (reason) => client.voidQuestion(roomId, question, reason),
   );
   await refreshView();
+  if (isConfirmed) await selectQuestion(question);
 }
 
 /**
@@ -24,22 +28,23 @@ export async function voidQuestion({ client, roomId, refreshView }, question) {
  * @param {string} playerId
  * @param {{state: QuestionState, isFinal: boolean}} selection A ruled question; `isFinal` if its room is closed.
  */
-export async function reviewAnswer({ client, roomId, refreshView }, playerId, { state, isFinal }) {
+export async function reviewAnswer({ client, roomId, refreshView, selectQuestion }, playerId, { state, isFinal }) {
   const report = { ...(await client.getAnswer(roomId, state.question, playerId)), player_id: playerId };
   const sentences = describeEvidence(report, state).map((sentence) => createElement('li', {}, sentence));
   const isJudged = state.outcome?.voided || state.outcome?.judgements.some(({ player_id }) => player_id === playerId);
-  const canDisqualify = isAccepted(report) && !isJudged && !isFinal;
+  const canDisqualify = !isJudged && !isFinal;
   const title = `${playerId}, question ${state.question}`;
   const content = [createElement('ul', { class: 'bullets' }, ...sentences)];
   const confirmation = canDisqualify ? { label: 'Disqualify…', dismissLabel: 'Close' } : undefined;
   if (!(await showDialog(title, content, confirmation))) return;
-  await confirmJudgement(
+  const isConfirmed = await confirmJudgement(
     'Disqualify',
-    playerId,
-    'If they won this question, the next fastest correct answer wins it, if there is one.',
+    `${playerId} from question ${state.question}`,
+    `If they won question ${state.question}, the next fastest correct answer wins it, if there is one.`,
     (reason) => client.disqualifyPlayer(roomId, state.question, playerId, reason),
   );
   await refreshView();
+  if (isConfirmed) await selectQuestion(state.question);
 }
 
 /**

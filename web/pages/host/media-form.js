@@ -7,6 +7,9 @@ import { createElement, getElement, setText } from '../shared/dom.js';
 import { formatCount } from '../shared/format.js';
 /** @import { RoomContext } from './room-view.js' */
 
+/** The host API's limit for an announcement. */
+const MAX_URL_COUNT = 16;
+
 /** @typedef {{fileName?: string, key?: string, url?: string}} MediaDraft `url` is set once the file is announced. */
 
 /** Seals and announces the next question's picture or sound, which the host uploads. The key outlives a reload. */
@@ -35,7 +38,7 @@ export class MediaForm {
     );
     addAction(this.#form, () => this.#announceFile().then(onAnnounced));
     addAction(this.#form.discard, async () => {
-      if (this.#draft.url) await context.client.announceMedia(context.roomId, []);
+      await this.#withdrawUrl(this.#draft.url);
       this.#setDraft({});
     });
   }
@@ -50,22 +53,55 @@ export class MediaForm {
   /** Returns a warning if a player still lacks the next question's file. */
   async listWarnings() {
     const { client, roomId } = this.#context;
-    const pendingCount = this.#draft.url ? (await client.getMedia(roomId)).pending_count : 0;
+    const { url } = this.#draft;
+    if (!url) return [];
+    const { urls, pending_count: pendingCount } = await client.getMedia(roomId);
+    if (!urls.includes(url)) {
+      await this.#updateAnnouncement([url]);
+      return ['Another host had withdrawn the picture or sound. It is loading again, so players could lose time.'];
+    }
     const players = formatCount(pendingCount, 'player');
     return pendingCount > 0 ? [`The picture or sound is still loading for ${players}, who would lose time.`] : [];
   }
 
   /** @param {unknown} prompt An opened prompt. Its key is now public, so its file is not used again. */
   clearUsedFile(prompt) {
-    if (Object(prompt).sealed_media?.key === this.#draft.key) this.#setDraft({});
+    if (this.#draft.key && Object(prompt).sealed_media?.key === this.#draft.key) this.#setDraft({});
   }
 
   async #sealFile() {
     const [file] = this.#form.file.files;
     if (!file) return;
-    const { fileName, bytes, key } = await sealMedia(new Uint8Array(await file.arrayBuffer()), file.type);
-    this.#setDraft({ fileName, key }, new Blob([bytes]));
-    Object.assign(this.#saveLink, { href: this.#objectUrl, download: fileName, hidden: false });
+    const previousUrl = this.#draft.url;
+    const [result] = await Promise.allSettled([sealDecodableFile(file)]);
+    if (file !== this.#form.file.files[0]) return;
+    if (result.status === 'fulfilled') {
+      const { fileName, bytes, key } = result.value;
+      this.#setDraft({ fileName, key }, new Blob([bytes]));
+      Object.assign(this.#saveLink, { href: this.#objectUrl, download: fileName, hidden: false });
+    } else {
+      this.#setDraft({});
+    }
+    await this.#withdrawUrl(previousUrl);
+    if (result.status === 'rejected') throw result.reason;
+  }
+
+  /** @param {string | undefined} url */
+  async #withdrawUrl(url) {
+    if (url) await this.#updateAnnouncement([], url);
+  }
+
+  /**
+   * Keeps the URLs that other tabs have announced, unless a question has used them.
+   * @param {string[]} addedUrls
+   * @param {string} [removedUrl]
+   */
+  async #updateAnnouncement(addedUrls, removedUrl) {
+    const { client, roomId, listQuestionStates } = this.#context;
+    const { urls } = await client.getMedia(roomId);
+    const usedUrls = listQuestionStates().map(({ body }) => Object(body?.prompt).sealed_media?.url);
+    const keptUrls = urls.filter((url) => url !== removedUrl && !usedUrls.includes(url));
+    await client.announceMedia(roomId, [...new Set([...addedUrls, ...keptUrls])].slice(0, MAX_URL_COUNT));
   }
 
   /** Reads the file as a player would, so that a wrong URL or a missing CORS header is noticed before the question. */
@@ -78,7 +114,7 @@ export class MediaForm {
         const advice = `It must serve ${draft.fileName} with the header Access-Control-Allow-Origin: *`;
         throw new Error(`Players could not use this URL: ${cause.message}. ${advice}`, { cause });
       });
-    await this.#context.client.announceMedia(this.#context.roomId, [url]);
+    await this.#updateAnnouncement([url]);
     if (draft !== this.#draft) return;
     this.#setDraft({ ...draft, url }, content);
     this.#preview.append(
@@ -105,6 +141,19 @@ export class MediaForm {
     this.#form.discard.hidden = !draft.key;
     setText(this.#form.instruction, describeDraft(draft));
   }
+}
+
+/** @param {File} file */
+async function sealDecodableFile(file) {
+  const content = await file.arrayBuffer();
+  const sealed = await sealMedia(new Uint8Array(content), file.type);
+  try {
+    if (file.type.startsWith('image/')) (await createImageBitmap(file)).close();
+    else await new OfflineAudioContext(1, 1, 44_100).decodeAudioData(content);
+  } catch (cause) {
+    throw new Error(`This browser cannot decode ${file.name}. Use a JPEG, PNG or MP3 file.`, { cause });
+  }
+  return sealed;
 }
 
 /** @param {MediaDraft} draft */

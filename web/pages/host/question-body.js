@@ -1,4 +1,4 @@
-import { parseChoices } from './choice-list.js';
+import { parseChoices, revealsCorrectChoices } from './choice-list.js';
 import { normalizeText } from './text-input.js';
 
 const BUZZER_TRAILING_MS = 1000;
@@ -13,9 +13,9 @@ const BUZZER_TRAILING_MS = 1000;
 export function createQuestionBody(draft) {
   const choices = parseChoices(draft.choices);
   return {
-    prompt: { text: draft.text.trim(), choices: listDistinct(choices) },
+    prompt: { text: draft.text.trim(), choices: listTexts(choices) },
     answer_window_ms: Math.round(Number(draft.window_s) * 1000),
-    correct_choices: listDistinct(choices.filter((choice) => choice.isCorrect)),
+    correct_choices: listTexts(choices.filter((choice) => choice.isCorrect)),
     close_after: draft.mode === 'fastest' ? { answer_count: 1, trailing_ms: BUZZER_TRAILING_MS } : undefined,
   };
 }
@@ -39,6 +39,11 @@ export function listWarnings({ prompt, correct_choices }, connectedPlayerCount) 
       `${correctCount} of the ${choiceCount} choices are marked as correct. Put * only before a correct one.`,
     );
   }
+  if (revealsCorrectChoices(prompt.choices ?? [], correct_choices ?? [])) {
+    warnings.push(
+      `A mark or list marker sets the correct choice apart. Players will see: ${prompt.choices?.join(' / ')}`,
+    );
+  }
   if (prompt.choices?.length === 1) warnings.push('There is only one choice. Put each choice on its own line.');
   if (connectedPlayerCount === 0)
     warnings.push('No player is connected. Whoever joins later cannot answer this question.');
@@ -49,6 +54,6 @@ export function listWarnings({ prompt, correct_choices }, connectedPlayerCount) 
  * @param {{text: string}[]} choices
  * @returns {string[] | undefined} `undefined` if `choices` is empty.
  */
-function listDistinct(choices) {
-  return choices.length > 0 ? [...new Set(choices.map((choice) => choice.text))] : undefined;
+function listTexts(choices) {
+  return choices.length > 0 ? choices.map((choice) => choice.text) : undefined;
 }

@@ -2,6 +2,7 @@ import { addAction, showError } from '../console/actions.js';
 import { UnconfirmedWriteError, isOutcomeUnknown } from '../console/error-text.js';
 import { loadTabValue, saveTabValue } from '../console/tab-state.js';
 import { getElement, updateChildren } from '../shared/dom.js';
+import { parsePrompt } from '../shared/format.js';
 import { createChoiceItem } from './choice-item.js';
 import { parseChoices } from './choice-list.js';
 import { showDialog } from './dialog.js';
@@ -18,6 +19,8 @@ export class QuestionForm {
   #onOpened;
   #opener;
   #draftName;
+  /** Of the tab value with the last question that was compared with the draft. */
+  #comparedQuestionName;
   #mediaForm;
   #form = /** @type {HTMLFormElement} */ (getElement('question-form'));
   #openButton = /** @type {HTMLButtonElement} */ (getElement('open-question'));
@@ -34,11 +37,13 @@ export class QuestionForm {
     this.#context = context;
     this.#onOpened = onOpened;
     this.#mediaForm = new MediaForm(context, () => showError(undefined, this.#alert));
-    this.#opener = new QuestionOpener(context, ({ draft, body }) => {
+    this.#opener = new QuestionOpener(context, ({ question, draft, body }) => {
+      saveTabValue(this.#comparedQuestionName, question);
       this.#clearDraft(draft);
       this.#mediaForm.clearUsedFile(body.prompt);
     });
     this.#draftName = `draft:${context.roomId}`;
+    this.#comparedQuestionName = `compared:${context.roomId}`;
     this.#updateDraft(loadTabValue(this.#draftName) ?? {});
     this.#form.addEventListener('input', () => this.#updateDraft({}));
     const textField = this.#form.text;
@@ -53,7 +58,27 @@ export class QuestionForm {
   async showRoom(room, connectedPlayerCount) {
     this.#connectedPlayerCount = connectedPlayerCount;
     this.#openButton.disabled = room.question_open;
+    await this.#clearAskedDraft(room.last_question);
     await this.#opener.resolveAttempts(room.last_question);
+  }
+
+  /**
+   * Another tab can have a copy of the draft, as after a failover, and ask it.
+   * @param {number} lastQuestion
+   */
+  async #clearAskedDraft(lastQuestion) {
+    const { client, roomId } = this.#context;
+    const loadComparedQuestion = () => loadTabValue(this.#comparedQuestionName) ?? lastQuestion;
+    const after = loadComparedQuestion();
+    if (after < lastQuestion) {
+      for await (const { question, body } of client.listQuestions(roomId, { after: after || undefined })) {
+        if (!body || question > lastQuestion || question <= loadComparedQuestion()) continue;
+        const draft = this.#readDraft();
+        if (hasPrompt(draft, body.prompt)) this.#clearDraft(draft);
+        this.#mediaForm.clearUsedFile(body.prompt);
+      }
+    }
+    saveTabValue(this.#comparedQuestionName, Math.max(lastQuestion, loadComparedQuestion()));
   }
 
   async #openQuestion() {
@@ -105,5 +130,18 @@ export class QuestionForm {
       // A line can be invalid while it is being typed. The submission reports one that still is.
       if (!(error instanceof RangeError)) throw error;
     }
+  }
+}
+
+/**
+ * @param {QuestionDraft} draft
+ * @param {unknown} prompt
+ */
+function hasPrompt(draft, prompt) {
+  try {
+    return JSON.stringify(parsePrompt(createQuestionBody(draft).prompt)) === JSON.stringify(parsePrompt(prompt));
+  } catch (error) {
+    if (error instanceof RangeError) return false;
+    throw error;
   }
 }

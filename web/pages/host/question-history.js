@@ -67,6 +67,16 @@ export class QuestionHistory {
     return this.#statesByQuestion.get(this.#selectedQuestion);
   }
 
+  /**
+   * Reads `question` again, and displays it.
+   * @param {number} question
+   */
+  async selectQuestion(question) {
+    this.#selectedQuestion = question;
+    await this.#context.refreshView();
+    this.#onSelect();
+  }
+
   /** Returns all questions of the room, oldest first. */
   listStates() {
     return [...this.#statesByQuestion.values()];
@@ -94,11 +104,9 @@ export class QuestionHistory {
       createElement('span', { class: 'truncated' }, `${state.question}. `, createUserText(getQuestionText(state))),
       createElement('small', {}, ...summarizeOutcome(state)),
     );
-    return createActionButton(label, { 'aria-current': `${state.question === this.#selectedQuestion}` }, async () => {
-      this.#selectedQuestion = state.question;
-      await this.#context.refreshView();
-      this.#onSelect();
-    });
+    return createActionButton(label, { 'aria-current': `${state.question === this.#selectedQuestion}` }, () =>
+      this.selectQuestion(state.question),
+    );
   }
 }
 

@@ -143,7 +143,7 @@ function createVerdict(state, outcome) {
       'p',
       { 'data-severity': 'warning' },
       player_id === '' ? 'An erased player' : createUserText(player_id),
-      ` reported ${formatDuration(reaction_us)} after the question had closed, which would have won.`,
+      ` reported a reaction of ${formatDuration(reaction_us)}, which would have won. The answer arrived after the question had closed.`,
     ),
   );
   if (!entry) return [createElement('h3', {}, describeMissingWinner(state)), ...judgements, ...lateWinners];

@@ -64,6 +64,9 @@ export function describeVerification(outcome) {
 /** @param {QuestionState} state A ruled question without a winner. */
 export function describeMissingWinner({ body, outcome }) {
   if (outcome?.voided) return 'Voided: nobody wins';
+  if (outcome?.close_reason === 'time_limit' && !outcome.ranked_count) {
+    return 'No winner: the wait timed out and answers may be missing, so nobody is ranked';
+  }
   if (!outcome?.ranked_count) return 'No winner: no answer was accepted';
   if (outcome.judgements.length === 0) return 'No winner: no correct answer';
   return `No winner: no ${body?.correct_choices?.length ? 'correct ' : ''}answer remains`;

@@ -10,10 +10,17 @@ import { QuestionForm } from './question-form.js';
 import { QuestionHistory } from './question-history.js';
 import { QuestionPanel } from './question-panel.js';
 import { StandingsPanel } from './standings-panel.js';
-/** @import { HostClient } from '../../host-client/index.js' */
+/** @import { HostClient, QuestionState } from '../../host-client/index.js' */
 /** @import { ClusterConnection } from '../console/cluster-connection.js' */
 
-/** @typedef {{client: HostClient, roomId: string, refreshView: () => Promise<void>}} RoomContext */
+/**
+ * @typedef {object} RoomContext
+ * @property {HostClient} client
+ * @property {string} roomId
+ * @property {() => Promise<void>} refreshView
+ * @property {(question: number) => Promise<void>} selectQuestion
+ * @property {() => QuestionState[]} listQuestionStates
+ */
 
 const IDLE_POLL_INTERVAL_MS = 1000;
 const OPEN_QUESTION_POLL_INTERVAL_MS = 500;
@@ -47,7 +54,13 @@ export class RoomView {
   constructor(connection, roomId, signal) {
     this.#signal = signal;
     this.#poller = new Poller(connection, () => this.#refreshRoom(), signal);
-    this.#context = { client: connection.client, roomId, refreshView: () => this.#poller.refreshNow() };
+    this.#context = {
+      client: connection.client,
+      roomId,
+      refreshView: () => this.#poller.refreshNow(),
+      selectQuestion: (question) => this.#history.selectQuestion(question),
+      listQuestionStates: () => this.#history.listStates(),
+    };
     this.#joinLinks = new JoinLinks(connection, roomId);
     this.#questionForm = new QuestionForm(this.#context, () => this.#questionPanel.scrollIntoView());
     this.#questionPanel = new QuestionPanel(this.#context, signal);

@@ -33,10 +33,12 @@ export class CorrectionsView {
    * @param {number} question
    * @param {import('./notices.js').Notice} notice
    */
-  showOwnResult(question, { title, detail }) {
+  showOwnResult(question, { title, detail, severity }) {
     if (this.#list.querySelector(`[data-question="${question}"]`)) return;
     const text = `Question ${question}: ${title}${title.endsWith('!') ? '' : '.'} ${detail}`;
-    this.#addRow(question, createElement('p', { 'data-question': `${question}` }, text));
+    const row = createElement('p', { 'data-question': `${question}` }, text);
+    row.classList.toggle('own', severity !== undefined);
+    this.#addRow(question, row);
   }
 
   clearRows() {
@@ -52,7 +54,7 @@ export class CorrectionsView {
   #addRow(question, row) {
     this.#list.querySelector(`[data-question="${question}"]`)?.remove();
     this.#list.prepend(row);
-    // A change to the player's own result is never dropped.
+    // The player's own win or refusal, or a change to their result, is never dropped.
     for (const other of [...this.#list.querySelectorAll('p:not(.own)')].slice(MAX_SHOWN_COUNT)) other.remove();
     this.#list.hidden = false;
   }

@@ -91,6 +91,9 @@ export function describeProgress({ eligible, answer, passCause, refusalReason },
  */
 export function describeResult(result, round, playerId) {
   if (result.voided) return { title: 'Question voided', detail: 'The host cancelled this question. Nobody wins it.' };
+  if (playerId === '' && result.winner === null && result.close_reason === 'time_limit') {
+    return { title: 'Nobody won this question', detail: 'Nobody is ranked, because answers may be missing.' };
+  }
   if (playerId === '') return { title: result.winner === null ? 'Nobody won this question' : '' };
   const notice = describeOwnResult(result, round, playerId);
   return result.winner === null ? { ...notice, detail: `${notice.detail} Nobody won.` } : notice;

@@ -93,3 +93,18 @@ test('the key goes only to the tab that the link opened, at the origin of the li
   expect(targetOrigins).toEqual([[], [], ['link origin'], []]);
   expect(page.url()).not.toContain('api_key');
 });
+
+test('the old tab drops the draft that the new tab has asked', async ({ host }) => {
+  const moved = new HostPage(await openInNewTab(host.notices.getByRole('link')));
+  await expect(moved.summary).toContainText('connected');
+  await moved.clickButton('Open question');
+  await moved.clickButton('Open anyway');
+  await expect(host.panel).toContainText('Draft question');
+  await expect(host.questionText).toHaveValue('Buzz now!');
+});
+
+test('the failover link is not offered while no node responds', async ({ host, page }) => {
+  await page.route('**/v1/**', (route) => route.abort());
+  await expect(host.notices).toContainText('may be out of date');
+  await expect(host.notices).not.toContainText('carry on');
+});

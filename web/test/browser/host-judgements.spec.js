@@ -114,3 +114,29 @@ test('the evidence of a buzzer question stays true while its winners are disqual
   await expect(host.getAnswerRow('Bo')).toContainText('disqualified');
   await expect(host.getAnswerRow('Cut off')).toContainText('cut off by a faster answer');
 });
+
+test('a judgement names its question and displays it, although another has opened', async ({ host, context, room }) => {
+  await joinScriptedPlayers(context, room, [
+    { playerId: 'Ada', reactionMs: 100 },
+    { playerId: 'Bo', reactionMs: 400 },
+  ]);
+  await host.openRoom(room.getHostUrl());
+  await room.openQuestion();
+  await host.getAnswerRow('Ada').click();
+  await host.clickButton('Disqualify…');
+  await room.openQuestion();
+  await expect(host.panel).toContainText('Question 2');
+  await expect(host.dialog).toContainText('Disqualify Ada from question 1?');
+  await host.submitReason('Script');
+  await expect(host.panel).toContainText(/Question 1.*Bo won/s);
+});
+
+test('a player without an accepted answer can be disqualified', async ({ host, context, room }) => {
+  await joinScriptedPlayers(context, room, [{ playerId: 'Silent' }]);
+  await host.openRoom(room.getHostUrl());
+  await room.openQuestion({ answer_window_ms: 100 });
+  await host.getAnswerRow('Silent').click();
+  await host.clickButton('Disqualify…');
+  await host.submitReason('Late claim');
+  await expect(host.verdict).toContainText('Silent was disqualified');
+});

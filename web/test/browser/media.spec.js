@@ -211,6 +211,33 @@ test('the host page seals, checks and announces a picture', async ({ page, host,
   await expect(page.getByAltText('Preview')).toHaveCount(0);
 });
 
+test('the host page keeps the picture of another tab, and detaches its own for a refused file', async ({
+  page,
+  host,
+  room,
+}) => {
+  const { content } = await sealImage(page);
+  const otherUrl = `${cdn.link.origin}/other`;
+  await room.callApi('PUT', 'media', { urls: [otherUrl] });
+  await host.openRoom(room.getHostUrl());
+  await page.getByText('Add a picture or sound').click();
+  await recordObjectUrls(page);
+  const fileInput = page.getByLabel('File, up to 4 MB');
+  await fileInput.setInputFiles({ name: 'lima.jpg', mimeType: 'image/jpeg', buffer: content });
+  const { fileName, bytes } = await readSealedFile(page);
+  cdn.publishFile({ fileName, bytes, key: '' });
+  const url = `${cdn.link.origin}/${fileName}`;
+  await page.getByLabel('URL of the uploaded file').fill(url);
+  await host.clickButton('Send to the players');
+  await expect(page.getByAltText('Preview')).toBeVisible();
+  expect((await room.callApi('GET', 'media')).urls).toEqual([url, otherUrl]);
+
+  await fileInput.setInputFiles({ name: 'scan.tiff', mimeType: 'image/tiff', buffer: Buffer.from('II*\0') });
+  await expect(page.locator('#media-error')).toContainText('cannot decode scan.tiff');
+  await expect(page.getByAltText('Preview')).toHaveCount(0);
+  expect((await room.callApi('GET', 'media')).urls).toEqual([otherUrl]);
+});
+
 test('the example backend plays its picture round', async ({ cluster, openPhone }) => {
   const cwd = test.info().outputPath('example');
   cpSync(join(REPOSITORY_DIRECTORY, 'examples/prize-show'), cwd, {

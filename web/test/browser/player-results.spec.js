@@ -226,6 +226,13 @@ test('an unread result or judgement stays listed after the next prompt, until a 
   await room.openQuestion();
   await expect(corrections).toContainText('Question 2 was voided');
 
+  for (const question of [3, 4]) {
+    await room.callApi('PUT', `questions/${question}/void`, { reason: 'review' });
+    await room.openQuestion();
+    await expect(corrections).toContainText(new RegExp(`Question ${question}.*voided`));
+  }
+  await expect(corrections).toContainText('Question 1: You won!');
+
   await room.callApi('DELETE', 'players/ada');
   await expect(corrections).toBeHidden();
 });

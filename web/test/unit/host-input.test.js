@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { parseChoices } from '../../pages/host/choice-list.js';
 import { createQuestionBody, listWarnings } from '../../pages/host/question-body.js';
 import { parsePlayerName } from '../../pages/host/text-input.js';
 
@@ -122,12 +123,8 @@ test('removes list markers, and marks only a line with a * before or after its m
   }
 });
 
-test('a checked box marks a correct choice, and a typed line may follow a pasted list', () => {
-  for (const choices of [
-    '- [ ] Milan\n- [x] Rome\n- [ ] Turin',
-    '☐ Milan\n☑ Rome\n☐ Turin',
-    '1. Milan\n2. *Rome\nTurin',
-  ]) {
+test('a checked box marks a correct choice', () => {
+  for (const choices of ['- [ ] Milan\n- [x] Rome\n- [ ] Turin', '☐ Milan\n☑ Rome\n☐ Turin']) {
     const body = createBody({ choices });
     assert.deepEqual([body.prompt.choices, body.correct_choices], [['Milan', 'Rome', 'Turin'], ['Rome']], choices);
   }
@@ -159,4 +156,48 @@ test('warns if most choices are marked as correct, or the text is invisible', ()
   assert.match(listWarnings(createBody({ choices: '* Rome\n* Milan\nTurin' }), 1).join(), /2 of the 3 choices/);
   assert.deepEqual(listWarnings(createBody({ choices: '*Rome\n*Milan\nTurin\nPisa' }), 1), []);
   assert.match(listWarnings(createBody({ text: '\u200b' }), 1).join(), /has no text/);
+});
+
+for (const input of [
+  '*A. Lincoln / B. Obama / G. Washington',
+  '- 5 / *- 3 / 2',
+  '1. Milan / 2. *Rome / Turin',
+  'A) Cats / B) Dogs / C) *Both A and B',
+  'A) Cats / B) Dogs / C) *A and B',
+  '1. Sydney / 1. *Canberra / 1. Perth',
+  '1. 1, 2, 3 / 2. *2, 4, 6',
+  '1. Mai / 2. *Mai',
+  '-Sydney / -*Canberra',
+]) {
+  test(`keeps the labels of "${input}", and removes the mark`, () => {
+    const lines = input.split(' / ');
+    const body = createBody({ choices: lines.join('\n') });
+    assert.deepEqual(body.prompt.choices, input.replace('*', '').split(' / '));
+    assert.deepEqual(body.correct_choices, [lines.find((line) => line.includes('*'))?.replace('*', '')]);
+    assert.deepEqual(listWarnings(body, 1), []);
+  });
+}
+
+test('warns if a mark or list marker distinguishes the correct choice', () => {
+  for (const input of [
+    'Sydney / *Canberra* / Perth',
+    'Sydney / ***Canberra*** / Perth',
+    'Sydney / *Canberra ✓ / Perth',
+    '- True / * False',
+    '-Sydney / *Canberra / -Perth',
+    '1. Milan / 2. Rome / *Turin',
+  ]) {
+    assert.match(
+      listWarnings(createBody({ choices: input.replaceAll(' / ', '\n') }), 1).join(),
+      /sets the correct/,
+      input,
+    );
+  }
+});
+
+test('merges duplicates for the preview, and keeps a multiplication sign', () => {
+  assert.deepEqual(parseChoices('Rome\n(2)*3\n*Rome'), [
+    { text: 'Rome', isCorrect: true },
+    { text: '(2)*3', isCorrect: false },
+  ]);
 });

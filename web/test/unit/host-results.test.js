@@ -169,3 +169,8 @@ test('rooms without a date come last, and the limit keeps the running and the ne
   assert.deepEqual(listIds(4), [['running'], ['newer', 'older', 'undated']]);
   assert.deepEqual(listIds(2), [['running'], ['newer']]);
 });
+
+test('a time_limit ruling without ranks does not claim that no answer was accepted', () => {
+  const state = createState({ winner: null, ranked_count: 0, close_reason: 'time_limit' });
+  assert.match(describeMissingWinner(state), /answers may be missing, so nobody is ranked/);
+});
