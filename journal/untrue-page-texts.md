@@ -9,3 +9,4 @@
 | "You can carry on here" during an outage | The failover notice needs a current view | `host-handoff.spec.js` |
 | "No answer was accepted" for a `time_limit` ruling | It says that nobody is ranked, and why | `host-results.test.js` |
 | Three later rows pushed an unread win out of the player's list | An own win or refusal is never dropped | `player-results.spec.js` |
+| The status counted an unreachable machine as available | Silent nodes are not counted | `StatusBuilderTest` |

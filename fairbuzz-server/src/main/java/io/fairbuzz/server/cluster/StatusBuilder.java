@@ -84,7 +84,9 @@ final class StatusBuilder {
             risks.add("No shard takes new rooms yet: " + map.members.size() + " of cluster.initial_node_count="
                     + config.initialNodeCount() + " nodes have joined.");
         }
-        long machineCount = ReplicaPlacer.countMachines(map.availableMembers);
+        long machineCount = ReplicaPlacer.countMachines(map.availableMembers.stream()
+                .filter(member -> !isSilent(member.nodeId()))
+                .toList());
         if (machineCount < config.replicationFactor()) {
             risks.add("The available machine count " + machineCount + " is below the replication factor "
                     + config.replicationFactor() + ".");

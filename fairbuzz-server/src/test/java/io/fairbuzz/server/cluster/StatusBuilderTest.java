@@ -26,6 +26,7 @@ class StatusBuilderTest {
         assertThat(status.cached()).isTrue();
         assertThat(status.risks().getFirst()).startsWith("Questions cannot run in the rooms of 3 of 3 shards");
         assertThat(status.nodes()).map(NodeStatus::state).containsExactly("up", "unreachable", "unreachable");
+        assertThat(status.risks()).contains("The available machine count 1 is below the replication factor 3.");
     }
 
     @Test
