@@ -43,7 +43,7 @@ function requestStatus(network, url) {
 }
 
 export class Tab {
-  /** The timestamp of the next animation frame. */
+  /** The time of the last display: its animation frame, or its prompt if the SDK requested none. */
   frameAtMs = 0;
   /** @type {{atMs: number, dispatch: () => void} | undefined} */
   pendingInput;
@@ -122,7 +122,7 @@ Object.assign(globalThis, {
   },
   document: { hidden: false },
   requestAnimationFrame: (/** @type {FrameRequestCallback} */ callback) =>
-    queueMicrotask(() => callback(getCurrentTab().frameAtMs)),
+    queueMicrotask(() => callback((getCurrentTab().frameAtMs = performance.now()))),
   fetch: (/** @type {string} */ url, /** @type {RequestInit | undefined} */ options) =>
     tabContext.getStore()?.fetchStatus(new URL(url), options?.signal ?? undefined) ?? fetchWithoutDelay(url, options),
 });

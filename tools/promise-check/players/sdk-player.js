@@ -49,6 +49,12 @@ export class SdkPlayer {
   /** @param {number} question */
   #handlePrompt(question) {
     this.#tab.frameAtMs = performance.now();
+    // Follows the SDK's animation frame, which a stall of this process can delay.
+    queueMicrotask(() => queueMicrotask(() => this.#planInput(question)));
+  }
+
+  /** @param {number} question */
+  #planInput(question) {
     const plan = this.device.plans.get(question);
     if (!plan) {
       this.#scheduleInput(0, () => this.#player.pass());

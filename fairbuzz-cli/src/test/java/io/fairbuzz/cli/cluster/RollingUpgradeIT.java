@@ -152,7 +152,11 @@ class RollingUpgradeIT {
     private static HostResponse openAllowlistQuestion(HostClient host, int nodeIndex) {
         String path = "/v1/rooms/" + host.createRoom(RoomSettings.DEFAULT).join() + "/questions/1";
         byte[] body = HostJson.encode(QuestionBody.of("?").withAllowedPlayers(List.of("a")));
-        return host.sendOnce(nodeIndex, "PUT", path, body).join();
+        // A shard that is changing its primary says nothing about the allowlist.
+        return Stream.generate(() -> host.sendOnce(nodeIndex, "PUT", path, body).join())
+                .dropWhile(HostResponse::isRetryable)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static String formatBuzzerWorkload(double judgementShare) {

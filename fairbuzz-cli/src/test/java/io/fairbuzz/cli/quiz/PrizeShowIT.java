@@ -152,6 +152,9 @@ class PrizeShowIT extends QuizFixture {
         assertThat(reloaded.awaitFrame("recap", 1))
                 .hasToString(
                         "{\"type\":\"recap\",\"question\":1,\"prompt\":\"?\",\"answer_window_ms\":120000,\"choice\":\"right\",\"late\":true}");
+        assertThat(joinRoom("late", 2, "reloaded").awaitFrame("recap", 1))
+                .as("a parallel connection of the reloaded page, whose ruling can arrive first")
+                .isEqualTo(reloaded.awaitFrame("recap", 1));
     }
 
     @Test

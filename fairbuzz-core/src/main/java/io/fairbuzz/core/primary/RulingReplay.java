@@ -57,6 +57,9 @@ final class RulingReplay {
     void appendLastRuling(Player player, Attachment attachment) {
         Room room = requireNonNull(state.findRoom(roomId));
         int question = player.spectator ? room.getLastRuled() : state.findLastRuledQuestion(room, player.id);
+        if (attachment.startsSession) {
+            player.lastRuledBeforeSession = question;
+        }
         // A connection that stayed open is owed every ruling that was published while it had no stream.
         int firstMissed = attachment.replayed
                 ? Math.max(attachment.knownRuling + 1, question - MAX_MISSED_RULING_COUNT)
@@ -128,7 +131,8 @@ final class RulingReplay {
             PlayerOutcome outcome = result == null ? PlayerOutcome.NO_ANSWER : result.toOutcome();
             // A question does not wait for an excluded player, who may therefore have missed its prompt.
             boolean excluded = result != null && !result.eligible();
-            if ((attachment.startsSession || excluded) && parts.body() != null) {
+            // Any of a new session's connections can be the first to deliver the ruling.
+            if ((question <= player.lastRuledBeforeSession || excluded) && parts.body() != null) {
                 JudgedAnswer late = player.spectator ? null : archive.findLateAnswer(roomId, question, player.id);
                 String choice = late == null ? outcome.choice() : late.answer().choice();
                 attachment.stream.appendMessage(new PrimaryMessage.Recap(
