@@ -5,12 +5,14 @@
   slower player won.
 - **Cause:** It took its late receipt of the commit for the opening, and ignored tighter reports once it had two bounds.
 - **Fix:** A new primary adopts every tighter bound. If its own are over 50 ms apart, inputs that need the age wait until all
-  other replicas but one have reported. From protocol version 4, gateways also report how long they have had the question. Their
-  bound on the first prompt is used only if no replica has one: it can follow the commit, from which a timer may already count.
-  It removes `unverified_round_trip` wherever a prompted connection survives.
+  other replicas but one have reported. From protocol version 4, gateways also report how long they have had the question.
+- **Failed attempt:** Gateways also reported the start of the opening primary's fan-out, as the earliest prompt. That removed
+  `unverified_round_trip` wherever a prompted connection survived. But in simulation seed 40005909 a paused, deposed primary
+  fanned out 900 ms after its successor, and honest answers were refused. It was removed; it would need the terms of all primaries.
+  `InheritedAgeTest.lateFanOutOfADeposedPrimaryBoundsNoRoundTrip` has the schedule.
 - **Test:** `InheritedAgeTest`.
 - **Cost:** One message for each replayed connection with an open question. Such inputs wait for one exchange between replicas,
   or 3 s if two are silent.
 - **Still open:** `KnownTimingIssuesTest` has both. An inherited age is an interval that includes 0.2% for drift, and a refusal
   inside it could hit an honest player, so a time that is overstated by so little passes. A replica that got the opening in a
-  snapshot has no bound if the others have restarted and no prompted connection survives; that needs readings in the snapshot.
+  snapshot has no bound if the others have restarted; that needs readings in the snapshot.

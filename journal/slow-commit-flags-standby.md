@@ -4,8 +4,6 @@
 - **Symptom:** With an opening that took 200 ms to commit, an honest winner with a standby connection was flagged and not
   verified.
 - **Cause:** The round trip of a player with several connections counted from the proposal of the opening.
-- **Fix:** The primary that opened the question counts from the start of its fan-out. A later primary gets that time from
-  the gateways, and uses it unless the session's timer started with the question's age.
-- **Test:** `PromptDelayTest.slowCommitOfTheOpeningIsNoDelayOfAPlayerWithTwoConnections`,
-  `InheritedAgeTest.slowCommitLengthensNoRoundTripOfTheFirstSession`.
-- **Cost:** None.
+- **Fix:** The primary that opened the question counts from the start of its fan-out.
+- **Test:** `PromptDelayTest.slowCommitOfTheOpeningIsNoDelayOfAPlayerWithTwoConnections`.
+- **Cost:** None. After a failover the round trip still counts from the proposal; see [the failed attempt](inherited-question-age.md).

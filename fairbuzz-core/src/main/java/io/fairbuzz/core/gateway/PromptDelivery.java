@@ -6,7 +6,6 @@ import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.timing.AnswerTiming;
 import io.fairbuzz.core.timing.DelayFlags;
 import io.fairbuzz.core.timing.PathClock;
-import io.fairbuzz.core.timing.RemoteReading;
 import io.fairbuzz.core.timing.Timeouts;
 
 /** When one connection got one prompt, how long the room waits for its response, and the measurements of its answer. */
@@ -71,12 +70,6 @@ final class PromptDelivery {
                 : question.cutoffHoldMicros
                         + DelayFlags.computeExtraHoldMicros(prober.controlPings.getUsualRoundTripMicros());
         return (kind == Kind.RESUMED ? question.receivedAt : sentLatest) + holdMicros;
-    }
-
-    /** Returns a time before the question's first prompt on any gateway, or {@link RemoteReading#NONE}. */
-    long getFanOutStartTime() {
-        // A resumed prompt may be from a later primary, which knows only its own prompts.
-        return kind == Kind.RESUMED ? RemoteReading.NONE : question.fanOutStartedAt;
     }
 
     boolean isAwaited() {

@@ -2,7 +2,6 @@ package io.fairbuzz.core.gateway;
 
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.stream.GatewayMessage;
-import io.fairbuzz.core.timing.RemoteReading;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the measurements of one connection that the primary needs to judge an answer on another. */
@@ -27,14 +26,8 @@ final class TimingReporter {
         reportedRoundTripMicros = 0;
         reportRoundTrip();
         if (delivery != null && !delivery.question.closed && canReport()) {
-            long fanOutStartedAt = delivery.getFanOutStartTime();
             stream.sendMessage(new GatewayMessage.ReportQuestionAge(
-                    handle,
-                    delivery.question.getNumber(),
-                    now - delivery.question.receivedAt,
-                    fanOutStartedAt == RemoteReading.NONE
-                            ? RemoteReading.NONE
-                            : stream.getMinPrimaryReading(fanOutStartedAt)));
+                    handle, delivery.question.getNumber(), now - delivery.question.receivedAt));
         }
     }
 

@@ -67,7 +67,6 @@ final class ClosedQuestions {
                         new AnswerContext(
                                 0,
                                 RemoteReading.NONE,
-                                false,
                                 header.evidence().failover(),
                                 0,
                                 Long.MAX_VALUE,

@@ -182,18 +182,11 @@ public sealed interface GatewayMessage extends Encodable {
 
     /**
      * Follows a replayed {@link Join} whose gateway has had {@code question} for {@code minAgeMicros}. Needs protocol version 4.
-     *
-     * @param openedEarliest a lower bound on the primary's clock at the question's first prompt, or {@link RemoteReading#NONE}
      */
-    record ReportQuestionAge(int handle, int question, long minAgeMicros, long openedEarliest)
-            implements GatewayMessage {
+    record ReportQuestionAge(int handle, int question, long minAgeMicros) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(46)
-                    .writeNumber(handle)
-                    .writeNumber(question)
-                    .writeNumber(minAgeMicros)
-                    .writeNumber(openedEarliest);
+            writer.writeByte(46).writeNumber(handle).writeNumber(question).writeNumber(minAgeMicros);
         }
     }
 
@@ -212,7 +205,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 25 -> Join.read(reader, reader.readLong(), reader.readLong());
             case 30 -> SubmitAnswer.read(reader, true);
             case 45 -> new ReportRoundTrip(reader.readInt(), reader.readLong());
-            case 46 -> new ReportQuestionAge(reader.readInt(), reader.readInt(), reader.readLong(), reader.readLong());
+            case 46 -> new ReportQuestionAge(reader.readInt(), reader.readInt(), reader.readLong());
             case 55 -> new ReportAmbiguousClose(reader.readInt(), reader.readLong());
             case 56 -> new ReportTimeout(reader.readInt(), reader.readLong());
             case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());

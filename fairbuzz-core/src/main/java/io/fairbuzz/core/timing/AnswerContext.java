@@ -6,7 +6,6 @@ import io.fairbuzz.core.model.Durations;
  * The primary's observations of one answer. Times are on its clock.
  *
  * @param firstPromptedAt precedes the start of every timer of the player; {@link RemoteReading#NONE} if only the opening does
- * @param timedFromOpening whether the session's timer started with the question's age
  * @param exclusiveMicros for how long from the start of the fan-out no other gateway had the question
  * @param otherRoundTripMicros the shortest round trip of the player's other prompted connections, or {@link Long#MAX_VALUE}
  * @param protocolVersion the version in which the answer is logged
@@ -14,7 +13,6 @@ import io.fairbuzz.core.model.Durations;
 public record AnswerContext(
         long arrivedLatest,
         long firstPromptedAt,
-        boolean timedFromOpening,
         boolean shardDisturbed,
         long exclusiveMicros,
         long otherRoundTripMicros,

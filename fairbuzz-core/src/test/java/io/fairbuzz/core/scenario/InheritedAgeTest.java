@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A new primary tightens its own bounds of a question's age with those of other replicas and of gateways. */
 class InheritedAgeTest {
@@ -33,40 +31,25 @@ class InheritedAgeTest {
         assertThat(reloaded.elapsedMicros).isBetween(4_280_000L, 4_310_000L);
     }
 
+    /** The schedule of simulation seed 40005909: the opening primary's prompts follow those of its successor. */
     @Test
-    void gatewayBoundsTheRoundTripAfterEveryReplicaHasLostTheAge() {
-        shard.openQuestion(1, 10_000);
-        shard.advanceMillis(1000);
-        shard.restartFromSnapshot();
-        shard.advanceMillis(300);
-        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "player");
-        replacement.sendAnswer(1400);
-        shard.advanceMillis(50);
-
-        assertThat(replacement.frames).contains("refusal EXCEEDS_ROUND_TRIP");
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "session-1, 1300, receipt 1300",
-        "session-1, 1400, refusal EXCEEDS_ROUND_TRIP",
-        "session-2, 1400, receipt 1400"
-    })
-    void slowCommitLengthensNoRoundTripOfTheFirstSession(String sessionId, int reactionMillis, String expectedReply) {
+    void lateFanOutOfADeposedPrimaryBoundsNoRoundTrip() {
+        TestConnection honest = shard.joinPlayer(shard.gatewayB, "honest");
         shard.commitsHeld = true;
         shard.openQuestion(1, 10_000);
-        shard.advanceMillis(200);
-        shard.commitsHeld = false;
-        shard.advanceMillis(1000);
-        shard.failOver();
-        shard.advanceMillis(295);
-        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "player", sessionId);
-        replacement.sendAnswer(reactionMillis);
-        shard.advanceMillis(50);
+        shard.advanceMillis(20);
+        shard.gatewayA.paused = true;
+        shard.commitAndDeposePausedPrimary();
+        shard.advanceMillis(3000);
+        assertThat(honest.frames).endsWith("prompt 1");
+        shard.deposedPaused = false;
+        shard.gatewayA.paused = false;
+        shard.advanceMillis(2000);
+        assertThat(original.frames).endsWith("prompt 1");
 
-        assertThat(replacement.frames).contains(expectedReply);
-        assertThat(shard.getAnswer(1, "player").judged().evidence().unexplainedDelayMillis() < 20)
-                .isEqualTo(sessionId.equals("session-1"));
+        honest.sendAnswer(2500);
+        shard.advanceMillis(100);
+        assertThat(honest.frames).contains("receipt 2500");
     }
 
     /** Returns 4,300 ms after the opening, of which the new primary heard 3,000 ms late. */

@@ -48,6 +48,24 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(flags).doesNotContain("unverified_round_trip"));
     }
 
+    /** A new primary counts from the proposal, because the opening primary's fan-out need not have been the first. */
+    @Test
+    void slowCommitIsNoUnexplainedDelayAfterAFailover() {
+        shard.commitsHeld = true;
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(200);
+        shard.commitsHeld = false;
+        shard.advanceMillis(1000);
+        shard.failOver();
+        shard.advanceMillis(295);
+        shard.joinPlayer(shard.gatewayB, "player").sendAnswer(1300);
+        shard.advanceMillis(50);
+
+        long unexplainedMillis =
+                shard.getAnswer(1, "player").judged().evidence().unexplainedDelayMillis();
+        expectFailure(() -> assertThat(unexplainedMillis).isLessThan(50));
+    }
+
     /** The log does not hold the time of that prompt. */
     @Test
     void lateFirstPromptBoundsTheReactionAfterAFailover() {

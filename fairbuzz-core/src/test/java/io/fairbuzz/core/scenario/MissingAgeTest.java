@@ -18,7 +18,6 @@ class MissingAgeTest {
 
     @BeforeEach
     void restartPrimaryDuringQuestion() {
-        shard.protocolVersion = 3; // No gateway reports the age.
         shard.openQuestion(1, 5000);
         shard.advanceMillis(1000);
         shard.silentReplicas = List.of("n3");

@@ -43,6 +43,7 @@ final class ShardFixture implements ReplicaEnvironment {
     long followerLagMillis;
 
     Consumer<byte[]> commitListener = _ -> {};
+    boolean deposedPaused;
     boolean quorumResponsive = true;
     List<String> silentReplicas = List.of();
     int maxSeatCount = Integer.MAX_VALUE;
@@ -210,6 +211,15 @@ final class ShardFixture implements ReplicaEnvironment {
         return store.copy();
     }
 
+    /** Commits the held entries, and deposes the primary before it has sent anything in consequence. */
+    void commitAndDeposePausedPrimary() {
+        while (!uncommitted.isEmpty()) {
+            replica.applyEntry(term, uncommitted.remove(), false);
+        }
+        deposedPaused = true;
+        deposePrimarySilently();
+    }
+
     void restartFromSnapshot() {
         clockId++;
         replica.getState().saveLiveState();
@@ -267,7 +277,7 @@ final class ShardFixture implements ReplicaEnvironment {
                 replica.applyEntry(term, entry, false, now + followerLagMillis * 1000);
                 commitListener.accept(entry);
             }
-            if (deposed != null) {
+            if (deposed != null && !deposedPaused) {
                 selectSender("n1").flush();
             }
             selectSender(leader).flush();
