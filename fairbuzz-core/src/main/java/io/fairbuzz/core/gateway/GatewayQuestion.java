@@ -5,9 +5,11 @@ import io.fairbuzz.core.timing.DelayFlags;
 import io.fairbuzz.core.timing.RemoteReading;
 import io.fairbuzz.core.timing.Timeouts;
 
-/** One question of one room, as a gateway knows it. */
+/** One question of one room, as a gateway knows it. It outlives its ruling, so it does not hold the prompt's text. */
 final class GatewayQuestion {
-    final SharedPrompt prompt;
+    private final int number;
+    final String stamp;
+    final long answerWindowMicros;
     final long receivedAt;
 
     /** Precedes the question's first prompt on any gateway; {@link RemoteReading#NONE} before protocol version 3. */
@@ -26,11 +28,13 @@ final class GatewayQuestion {
 
     boolean closed;
 
-    GatewayQuestion(SharedPrompt prompt, long receivedAt, long fanOutStartedAt) {
-        this.prompt = prompt;
+    GatewayQuestion(int number, String stamp, long answerWindowMicros, long receivedAt, long fanOutStartedAt) {
+        this.number = number;
+        this.stamp = stamp;
+        this.answerWindowMicros = answerWindowMicros;
         this.receivedAt = receivedAt;
         this.fanOutStartedAt = fanOutStartedAt;
-        this.cutoffMicros = prompt.answerWindowMicros();
+        this.cutoffMicros = answerWindowMicros;
     }
 
     /** Returns the longest possible time from the start of the fan-out to {@code time}, or {@link Durations#UNKNOWN}. */
@@ -44,6 +48,6 @@ final class GatewayQuestion {
     }
 
     int getNumber() {
-        return prompt.question();
+        return number;
     }
 }

@@ -11,6 +11,10 @@ final class GatewayRoom {
     @Nullable
     GatewayQuestion question;
 
+    /** The prompt of {@link #question}, only during the batch that brings it. No budget covers a gateway's prompts. */
+    @Nullable
+    SharedPrompt prompt;
+
     void lowerCutoff(int number, long cutoffMicros, long holdMicros) {
         GatewayQuestion current = question;
         if (current != null && current.getNumber() == number && cutoffMicros < current.cutoffMicros) {

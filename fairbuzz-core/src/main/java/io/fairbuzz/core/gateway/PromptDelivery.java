@@ -54,7 +54,7 @@ final class PromptDelivery {
         this.sentLatest = sentLatest;
         this.windowStartedAt = sentLatest;
         this.precedingPingId = prober.getLastPingId();
-        this.sentCutoffMicros = question.prompt.answerWindowMicros();
+        this.sentCutoffMicros = question.answerWindowMicros;
         question.firstSentAt = Math.min(question.firstSentAt, sentEarliest);
     }
 
@@ -142,7 +142,7 @@ final class PromptDelivery {
 
     /** Every uncertainty is resolved against a refusal. */
     AnswerTiming measureAnswer(Submission submission) {
-        boolean sole = kind == Kind.SOLE && question.prompt.stamp().equals(submission.stamp);
+        boolean sole = kind == Kind.SOLE && question.stamp.equals(submission.stamp);
         long provedUntil = prober.controlPings.getAnsweredPingSentAt();
         PathClock clock = prober.clock.selectClock(sentEarliest);
         // A stall can end before a ping is overdue or just after, and so before any comparison with other connections.

@@ -15,7 +15,7 @@ public record QuestionRecap(
     public static QuestionRecap read(BinaryReader reader) {
         return new QuestionRecap(
                 reader.readInt(),
-                reader.readString(),
+                reader.readString().intern(), // Each connection receives a copy, which may wait in a queue.
                 reader.readLong(),
                 reader.readOptionalString(),
                 reader.readBoolean());

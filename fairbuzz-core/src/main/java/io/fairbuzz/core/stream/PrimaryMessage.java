@@ -80,7 +80,8 @@ public sealed interface PrimaryMessage extends Encodable {
             return new Prompt(
                     reader.readString(),
                     reader.readInt(),
-                    reader.readString(),
+                    reader.readString()
+                            .intern(), // Each gateway of a node receives a copy, which may wait in its queue.
                     reader.readLong(),
                     reader.readLong(),
                     reader.readList(PromptRecipient::read),
