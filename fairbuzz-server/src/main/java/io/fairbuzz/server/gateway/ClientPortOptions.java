@@ -1,10 +1,9 @@
 package io.fairbuzz.server.gateway;
 
-import com.sun.management.UnixOperatingSystemMXBean;
+import io.fairbuzz.server.memory.FileDescriptorLimit;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContext;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -25,19 +24,12 @@ public record ClientPortOptions(
         @Nullable Supplier<SslContext> tlsContext,
         Consumer<ChannelPipeline> httpInitializer,
         MeterRegistry meterRegistry) {
-    private static final long MIN_RESERVED_FILE_COUNT = 512;
-
     /** Heap reserved for each connection: about twice what a player uses on its gateway and its three replicas. */
     private static final long HEAP_BYTES_PER_CONNECTION = 8192;
 
     /** Returns the connection count that fits the heap and leaves file descriptors for storage and other nodes. */
     public static int computeDefaultMaxConnectionCount() {
         long limit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
-        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
-            long fileLimit = system.getMaxFileDescriptorCount();
-            long reservedFileCount = Math.min(fileLimit / 2, Math.max(MIN_RESERVED_FILE_COUNT, fileLimit / 25));
-            limit = Math.min(limit, fileLimit - reservedFileCount);
-        }
-        return Math.clamp(limit, 1, Integer.MAX_VALUE);
+        return Math.clamp(Math.min(limit, FileDescriptorLimit.computeClientCount()), 1, Integer.MAX_VALUE);
     }
 }

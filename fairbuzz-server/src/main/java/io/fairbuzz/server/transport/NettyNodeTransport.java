@@ -1,5 +1,6 @@
 package io.fairbuzz.server.transport;
 
+import io.fairbuzz.server.memory.FileDescriptorLimit;
 import io.fairbuzz.server.transport.TransportException.Reason;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -91,13 +92,19 @@ public final class NettyNodeTransport implements NodeTransport {
     }
 
     private void acceptConnection(Channel channel, SslContext sslContext) {
+        priorityLoop.closeOldestHandshakes(computeMaxHandshakeCount() - 1);
         if (priorityLoop.getInboundCount() >= MAX_INBOUND_CONNECTIONS) {
             channel.close();
             return;
         }
         InboundConnection connection = new InboundConnection(priorityLoop, bulkLoop, channel, sslContext);
         channel.pipeline().addLast(connection);
-        priorityLoop.addInbound(connection);
+        priorityLoop.addHandshake(connection);
+    }
+
+    /** At most a quarter of the file descriptors that the client port's default limit leaves to storage and peers. */
+    static int computeMaxHandshakeCount() {
+        return Math.clamp(FileDescriptorLimit.computeReservedCount() / 4, 1, MAX_INBOUND_CONNECTIONS / 8);
     }
 
     @Override

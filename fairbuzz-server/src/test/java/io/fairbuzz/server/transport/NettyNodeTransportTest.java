@@ -103,6 +103,28 @@ class NettyNodeTransportTest {
     }
 
     @Test
+    void closesTheOldestUnfinishedHandshakeAndKeepsAcceptingPeers() throws IOException {
+        assertThat(sendRequest("server", MessageType.CONTROL)).succeedsWithin(TIMEOUT);
+        InetSocketAddress address = addresses.get("server");
+        List<Socket> idleSockets = new ArrayList<>();
+        try {
+            while (idleSockets.size() <= NettyNodeTransport.computeMaxHandshakeCount()) {
+                idleSockets.add(new Socket(address.getAddress(), address.getPort()));
+            }
+            idleSockets.getFirst().setSoTimeout(5_000); // Below the handshake timeout.
+
+            assertThat(idleSockets.getFirst().getInputStream().read()).isEqualTo(-1);
+            assertThat(startNode(AUTHORITY.issue("joiner")).request("server", MessageType.CONTROL, PAYLOAD, TIMEOUT))
+                    .succeedsWithin(TIMEOUT);
+            assertThat(disconnects).isEmpty();
+        } finally {
+            for (Socket socket : idleSockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
     void identifiesTheSenderOfARequestToAnUnresolvedSeedAddress() {
         InetSocketAddress seed = InetSocketAddress.createUnresolved(
                 "127.0.0.1", addresses.get("server").getPort());
