@@ -2,6 +2,7 @@ package io.fairbuzz.server.gateway;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DuplexChannel;
@@ -20,12 +21,13 @@ final class ClosingHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
     private ClosingHandler() {}
 
-    static void writeAndClose(Channel channel, Object lastMessage) {
+    /** Returns the write of {@code lastMessage}. */
+    static ChannelFuture writeAndClose(Channel channel, Object lastMessage) {
         channel.pipeline().addFirst(new ClosingHandler());
         Future<?> timeout =
                 channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(_ -> timeout.cancel(false));
-        channel.writeAndFlush(lastMessage).addListener(write -> {
+        return channel.writeAndFlush(lastMessage).addListener(write -> {
             if (write.isSuccess()) {
                 ((DuplexChannel) channel).shutdownOutput();
             } else {
