@@ -81,7 +81,10 @@ public final class HostApi implements AutoCloseable {
         BulkScheduler bulkScheduler = new BulkScheduler(workers, 3, 1_000, limits.bulkAllocationBytesPerSecond());
         BulkScheduler questionScheduler = new BulkScheduler(workers, 16, 10_000, Long.MAX_VALUE);
         ShardCalls shards = new ShardCalls(
-                new SchedulingShardClient(shardClient, bulkScheduler, questionScheduler), cluster, admin);
+                new SchedulingShardClient(
+                        shardClient, bulkScheduler, questionScheduler, limits.createPageBudget(), workers),
+                cluster,
+                admin);
         routes.addAll(new QuestionRoutes(shards, workers).getRoutes());
         RestoredShards restoredShards = new RestoredShards(shards, cluster, workers);
         RoomPlacer placer = new RoomPlacer(cluster, admin, workers);

@@ -2,14 +2,22 @@ package io.fairbuzz.server.api;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.server.memory.PageBudget;
 import io.fairbuzz.server.shard.ShardClient;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
 
 /**
  * Passes bulk requests through the {@link BulkScheduler}, and cancels a read whose client has disconnected. The size of
  * a ruling or feed page is unknown before the read, so a short page is read first; for most rooms it is the whole reply.
+ *
+ * <p>Short pages are read at once while the largest possible replies fit a {@link PageBudget}. Past it they are read a
+ * few at a time, and a long poll first waits for a single entry, because one ruling can wake all polls together.
  */
 final class SchedulingShardClient implements ShardClient {
 
@@ -21,12 +29,27 @@ final class SchedulingShardClient implements ShardClient {
 
     private static final int BACKUP_PAGE_WEIGHT = 1_024;
 
+    private static final int MAX_RUNNING_SHORT_READ_COUNT = 16;
+
     private final ShardClient client;
+    private final Executor workers;
+    private final PageBudget pageBudget;
+    private final ShardReadScheduler shortReadScheduler;
     private final BulkScheduler scheduler;
     private final ShardReadScheduler listScheduler;
     private final ShardReadScheduler questionScheduler;
 
-    SchedulingShardClient(ShardClient client, BulkScheduler scheduler, BulkScheduler questionScheduler) {
+    SchedulingShardClient(
+            ShardClient client,
+            BulkScheduler scheduler,
+            BulkScheduler questionScheduler,
+            PageBudget pageBudget,
+            Executor workers) {
+        this.workers = workers;
+        this.pageBudget = pageBudget;
+        // RequestDispatcher's limits bound the waiting reads.
+        this.shortReadScheduler = new ShardReadScheduler(
+                new BulkScheduler(workers, MAX_RUNNING_SHORT_READ_COUNT, Integer.MAX_VALUE, Long.MAX_VALUE));
         this.client = client;
         this.scheduler = scheduler;
         this.listScheduler = new ShardReadScheduler(scheduler);
@@ -72,38 +95,68 @@ final class SchedulingShardClient implements ShardClient {
             HostRequest.GetRuling read,
             Function<HostRequest.GetRuling, CompletableFuture<HostReply>> reader,
             Cancellation cancellation) {
-        int shortLimit = Math.min(read.limit(), MAX_SMALL_ITEM_COUNT);
-        return cancellation
-                .registerFuture(reader.apply(new HostRequest.GetRuling(
-                        read.roomId(), read.question(), read.offset(), shortLimit, read.waitMillis())))
-                .thenCompose(reply -> reply instanceof HostReply.RulingPage page
-                                && shortLimit
-                                        < Math.min(read.limit(), page.summary().rankedCount() - read.offset())
-                        ? scheduleRead(
-                                shard,
-                                read.roomId(),
-                                Math.min(read.limit(), page.summary().rankedCount()),
-                                () -> reader.apply(read),
-                                cancellation)
-                        : CompletableFuture.completedFuture(reply));
+        return readPage(
+                shard,
+                read.roomId(),
+                read.limit(),
+                limit -> reader.apply(new HostRequest.GetRuling(
+                        read.roomId(), read.question(), read.offset(), limit, read.waitMillis())),
+                (reply, limit) -> reply instanceof HostReply.RulingPage page
+                        ? page.summary().rankedCount() - read.offset()
+                        : 0,
+                cancellation);
     }
 
     private CompletableFuture<HostReply> readFeed(int shard, HostRequest.GetFeed read, Cancellation cancellation) {
-        int shortLimit = Math.min(read.limit(), MAX_SMALL_ITEM_COUNT);
-        return cancellation
-                .registerFuture(client.sendRequest(
-                        shard,
-                        new HostRequest.GetFeed(read.after(), shortLimit, read.waitMillis(), read.rulingsOnly())))
-                .thenCompose(reply -> reply instanceof HostReply.FeedPage page
-                                && shortLimit < read.limit()
-                                && page.cursor() - read.after() >= shortLimit
-                        ? scheduleRead(
-                                shard,
-                                Integer.toString(shard),
-                                read.limit(),
-                                () -> client.sendRequest(shard, read),
-                                cancellation)
-                        : CompletableFuture.completedFuture(reply));
+        return readPage(
+                shard,
+                Integer.toString(shard),
+                read.limit(),
+                limit -> client.sendRequest(
+                        shard, new HostRequest.GetFeed(read.after(), limit, read.waitMillis(), read.rulingsOnly())),
+                (reply, limit) -> reply instanceof HostReply.FeedPage page && page.cursor() - read.after() >= limit
+                        ? read.limit()
+                        : 0,
+                cancellation);
+    }
+
+    /**
+     * Reads a short page, and then the whole one if that is longer. {@code reader} takes a limit. {@code countItems} takes
+     * a reply and its limit, and returns how many items may be available.
+     */
+    private CompletableFuture<HostReply> readPage(
+            int shard,
+            String key,
+            int limit,
+            IntFunction<CompletableFuture<HostReply>> reader,
+            ToIntBiFunction<HostReply, Integer> countItems,
+            Cancellation cancellation) {
+        int shortLimit = Math.min(limit, MAX_SMALL_ITEM_COUNT);
+        BiFunction<HostReply, Integer, CompletableFuture<HostReply>> extendPage = (reply, readLimit) -> {
+            int nextLimit = readLimit < shortLimit ? shortLimit : limit;
+            int itemCount = Math.min(nextLimit, countItems.applyAsInt(reply, readLimit));
+            return itemCount > readLimit
+                    ? scheduleRead(shard, key, itemCount, () -> reader.apply(nextLimit), cancellation)
+                    : CompletableFuture.completedFuture(reply);
+        };
+        CompletableFuture<HostReply> shortPage = pageBudget.tryAcquireItems(shortLimit)
+                ? readAndRelease(() -> cancellation.registerFuture(reader.apply(shortLimit)), shortLimit)
+                : cancellation.registerFuture(reader.apply(1)).thenCompose(reply -> extendPage.apply(reply, 1));
+        return shortPage.thenCompose(reply -> extendPage.apply(reply, shortLimit));
+    }
+
+    /** Releases {@code itemCount} once the worker tasks that the result triggers have started. */
+    private CompletableFuture<HostReply> readAndRelease(Supplier<CompletableFuture<HostReply>> read, int itemCount) {
+        CompletableFuture<HostReply> result = new CompletableFuture<>();
+        CompletableFuture.completedFuture(read).thenCompose(Supplier::get).whenComplete((reply, failure) -> {
+            if (failure == null) {
+                result.complete(reply);
+            } else {
+                result.completeExceptionally(failure);
+            }
+            workers.execute(() -> pageBudget.releaseItems(itemCount));
+        });
+        return result;
     }
 
     /** A stored body may have 1 MiB and has no short form, so these reads are limited by their count. */
@@ -118,8 +171,11 @@ final class SchedulingShardClient implements ShardClient {
             int itemCount,
             Supplier<CompletableFuture<HostReply>> read,
             Cancellation cancellation) {
-        return itemCount <= MAX_SMALL_ITEM_COUNT
-                ? read.get()
-                : listScheduler.submitRead(shard, key, itemCount * ALLOCATION_PER_ITEM, read, cancellation);
+        if (itemCount > MAX_SMALL_ITEM_COUNT) {
+            return listScheduler.submitRead(shard, key, itemCount * ALLOCATION_PER_ITEM, read, cancellation);
+        }
+        return pageBudget.tryAcquireItems(itemCount)
+                ? readAndRelease(read, itemCount)
+                : shortReadScheduler.submitRead(shard, key, 0, read, cancellation);
     }
 }

@@ -38,6 +38,11 @@ public record MemoryLimits(
                 heapBytes / 4);
     }
 
+    /** Returns the budget of decoded pages that wait to be encoded, which is as large as that of the encoded ones. */
+    public PageBudget createPageBudget() {
+        return new PageBudget(hostResponseBytes);
+    }
+
     /** Returns how much of {@code limitBytes} may be in use once an item is added: large items leave half to small ones. */
     public static long computeUsableBytes(long limitBytes, long itemBytes) {
         return itemBytes > LARGE_ITEM_BYTES ? limitBytes / 2 : limitBytes;

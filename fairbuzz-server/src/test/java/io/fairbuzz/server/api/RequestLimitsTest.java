@@ -132,6 +132,36 @@ class RequestLimitsTest {
         assertThat(largeReadCount).hasValue(20);
     }
 
+    @Test
+    void oneRulingWakesManyPollsButFewPagesAreInProgress() throws Exception {
+        int pollCount = 1_000;
+        int rankedCount = 250;
+        AtomicInteger receivedCount = new AtomicInteger();
+        AtomicInteger pageReadCount = new AtomicInteger();
+        CompletableFuture<Void> ruled = new CompletableFuture<>();
+        CompletableFuture<Void> pagesAllowed = new CompletableFuture<>();
+        HostReply page = new HostReply.RulingPage(
+                new RulingSummary(ApiServer.ROOM_ID, 1, 1, null, rankedCount, "00".repeat(32)), List.of());
+        server.shard = request -> {
+            boolean isWholePage = ((HostRequest.GetRuling) request).limit() >= rankedCount;
+            pageReadCount.addAndGet(isWholePage ? 1 : 0);
+            receivedCount.incrementAndGet();
+            return (isWholePage ? pagesAllowed : ruled).thenApply(_ -> page);
+        };
+        for (int count = 0; count < pollCount; count += 100) {
+            sendOnNewSocket(longPoll.repeat(100));
+        }
+        waitUntil(() -> receivedCount.get() == pollCount);
+
+        ruled.complete(null);
+
+        // The budget holds 128 pages, and 16 more are scheduled.
+        assertThat(pageReadCount).hasValueLessThanOrEqualTo(144);
+        pagesAllowed.complete(null);
+        waitUntil(() -> getLongPollCount() == 0);
+        assertThat(pageReadCount).as("every poll gets the whole page").hasValue(pollCount);
+    }
+
     private int getStatus(String method, String target, String body) throws Exception {
         return server.call(method, target, body).statusCode();
     }
