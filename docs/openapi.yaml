@@ -68,7 +68,7 @@ paths:
       summary: End all connections and make every outcome final
       parameters:
         - $ref: "#/components/parameters/FencingToken"
-      description: Needs the last question's ruling. All further changes are refused.
+      description: Needs the last question's ruling. All further changes are refused, except erasures and the deletion.
       responses:
         "204": {description: The room is closed.}
         default: {$ref: "#/components/responses/Problem"}
@@ -200,7 +200,7 @@ paths:
     post:
       operationId: openQuestions
       summary: Open one question in many rooms
-      description: The body may take 20 MiB over all rooms. Check the status of each result.
+      description: The request may take 1 MiB, and the question's size times the number of rooms 20 MiB. Check the status of each result.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BulkOpenRequest"}}}
@@ -324,7 +324,8 @@ paths:
       summary: Read the signed digest, body, judgements and winner
       description: >-
         The JWS has alg EdDSA, typ fairbuzz-certificate and the kid of a published key. Its payload has room_id,
-        question, digest, body (null if release 0.1.0 ruled it), judgements, voided and winner. It is signed when read;
+        question, digest, body (null if release 0.1.0 ruled it), judgements, voided and winner, and
+        judgements_may_be_missing in a restored room. It is signed when read;
         of two certificates, the one with more judgements is newer.
       responses:
         "200":
