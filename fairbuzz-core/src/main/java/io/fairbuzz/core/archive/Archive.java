@@ -105,7 +105,7 @@ public final class Archive {
     }
 
     public RosterMerge getRosterMerge() {
-        return new RosterMerge(store);
+        return new RosterMerge(store, rooms, roster);
     }
 
     public PlayerErasureStore getPlayerErasures() {

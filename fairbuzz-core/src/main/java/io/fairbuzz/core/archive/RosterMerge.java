@@ -16,16 +16,19 @@ public final class RosterMerge {
     private static final int MAX_PAGE_BYTES = 16 * 1024;
 
     private final KeyValueStore store;
+    private final RoomStore rooms;
+    private final RosterStore roster;
 
-    RosterMerge(KeyValueStore store) {
+    RosterMerge(KeyValueStore store, RoomStore rooms, RosterStore roster) {
         this.store = store;
+        this.rooms = rooms;
+        this.roster = roster;
     }
 
     /** Also true if the rosters are equal because of a {@link RosterMigration}, or because release 0.3.0 or later imported them. */
     public boolean isFinished() {
-        Archive archive = new Archive(store);
-        RestoreProgress restore = archive.getRestore().findProgress();
-        return archive.getRosterMigration().isFinished()
+        RestoreProgress restore = new RestoreStore(store, rooms).findProgress();
+        return new RosterMigration(store, rooms, roster).isFinished()
                 || (restore != null && !restore.backupId().equals(RestorePage.UNRECORDED_BACKUP_ID));
     }
 
@@ -43,7 +46,7 @@ public final class RosterMerge {
         if (finishedNodeIds.contains(nodeId)) {
             return null;
         }
-        List<StoredValue> entries = new BackupTransfer(store, new RoomStore(store))
+        List<StoredValue> entries = new BackupTransfer(store, rooms)
                 .readValues(
                         ArchiveKeys.PLAYERS.startAfter(afterKey),
                         MAX_PAGE_BYTES,
@@ -53,7 +56,6 @@ public final class RosterMerge {
 
     /** Returns {@code page} without the entries that can have no effect. The primary logs no others, because they may name an erased player. */
     public RosterPage omitStaleEntries(RosterPage page) {
-        RoomStore rooms = new RoomStore(store);
         return new RosterPage(
                 findFinishedNodeIds() == null
                         ? List.of()
@@ -70,7 +72,6 @@ public final class RosterMerge {
         if (isFinished()) {
             return false;
         }
-        RosterStore roster = new RosterStore(store);
         for (StoredValue stored : omitStaleEntries(page).entries()) {
             roster.markJoined(
                     ArchiveKeys.parseRoomId(stored.key()), readEntry(stored).playerId());
@@ -90,13 +91,6 @@ public final class RosterMerge {
                     new BinaryWriter().writeStrings(finishedNodeIds).toByteArray());
         }
         return true;
-    }
-
-    /** Call whenever a record clears a player's join, even if this replica did not know of it. */
-    void recordRemoval(byte[] playerKey) {
-        if (findFinishedNodeIds() != null) {
-            store.put(ArchiveKeys.createRosterRemovalKey(playerKey), new byte[0]);
-        }
     }
 
     /** Returns null unless the merge is running. */

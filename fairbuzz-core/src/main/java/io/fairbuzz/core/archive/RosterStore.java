@@ -72,8 +72,11 @@ public final class RosterStore {
                 range.startAfter(ArchiveKeys.createPlayerKey(roomId, afterPlayerId)), limit, RosterEntry::read);
     }
 
+    /** Tells a running {@link RosterMerge} that a record cleared a player's join, even if this replica did not know of the join. */
     private void recordRemoval(String roomId, String playerId) {
-        new RosterMerge(store).recordRemoval(ArchiveKeys.createPlayerKey(roomId, playerId));
+        if (store.get(ArchiveKeys.createRosterMergeKey()) != null) {
+            store.put(ArchiveKeys.createRosterRemovalKey(ArchiveKeys.createPlayerKey(roomId, playerId)), new byte[0]);
+        }
     }
 
     private @Nullable RosterEntry findEntry(String roomId, String playerId) {
