@@ -99,6 +99,7 @@ final class SchedulingShardClient implements ShardClient {
                 shard,
                 read.roomId(),
                 read.limit(),
+                read.waitMillis(),
                 limit -> reader.apply(new HostRequest.GetRuling(
                         read.roomId(), read.question(), read.offset(), limit, read.waitMillis())),
                 (reply, limit) -> reply instanceof HostReply.RulingPage page
@@ -112,6 +113,7 @@ final class SchedulingShardClient implements ShardClient {
                 shard,
                 Integer.toString(shard),
                 read.limit(),
+                read.waitMillis(),
                 limit -> client.sendRequest(
                         shard, new HostRequest.GetFeed(read.after(), limit, read.waitMillis(), read.rulingsOnly())),
                 (reply, limit) -> reply instanceof HostReply.FeedPage page && page.cursor() - read.after() >= limit
@@ -128,6 +130,7 @@ final class SchedulingShardClient implements ShardClient {
             int shard,
             String key,
             int limit,
+            int waitMillis,
             IntFunction<CompletableFuture<HostReply>> reader,
             ToIntBiFunction<HostReply, Integer> countItems,
             Cancellation cancellation) {
@@ -139,9 +142,15 @@ final class SchedulingShardClient implements ShardClient {
                     ? scheduleRead(shard, key, itemCount, () -> reader.apply(nextLimit), cancellation)
                     : CompletableFuture.completedFuture(reply);
         };
-        CompletableFuture<HostReply> shortPage = pageBudget.tryAcquireItems(shortLimit)
-                ? readAndRelease(() -> cancellation.registerFuture(reader.apply(shortLimit)), shortLimit)
-                : cancellation.registerFuture(reader.apply(1)).thenCompose(reply -> extendPage.apply(reply, 1));
+        Supplier<CompletableFuture<HostReply>> shortRead = () -> cancellation.registerFuture(reader.apply(shortLimit));
+        CompletableFuture<HostReply> shortPage;
+        if (waitMillis == 0) {
+            shortPage = scheduleRead(shard, key, shortLimit, shortRead, cancellation);
+        } else if (pageBudget.tryAcquireItems(shortLimit)) {
+            shortPage = readAndRelease(shortRead, shortLimit);
+        } else {
+            shortPage = cancellation.registerFuture(reader.apply(1)).thenCompose(reply -> extendPage.apply(reply, 1));
+        }
         return shortPage.thenCompose(reply -> extendPage.apply(reply, shortLimit));
     }
 
