@@ -27,6 +27,23 @@ class BlockedJoinTest {
         assertWinAfterRejoin();
     }
 
+    @Test
+    void youngConnectionThatOutlivesTheResetsKeepsTheClockRunning() {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        shard.advanceMillis(1000);
+        fastest.session.onClosed(false);
+        neighbor.session.onClosed(false);
+        shard.advanceMillis(2000);
+        shard.joinPlayer(shard.gatewayA, "neighbor").session.onClosed(false);
+        shard.advanceMillis(500);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(200);
+
+        assertThat(shard.getAnswer(1, "other").judged().evidence().failover()).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void playersOfAFailedNodeAreAwaitedWhileNoneCanJoin(boolean failsOver) {
