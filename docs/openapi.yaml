@@ -980,7 +980,7 @@ components:
         player_id: {type: string, description: Empty if the player was erased.}
         reaction_us: {type: integer, format: int64}
     JudgementsMayBeMissing:
-      description: True if the room was open in a restored backup, which lacks any later judgement. Otherwise absent.
+      description: True if the room was open in a restored backup or at a recovery, so later judgements may be lost. Otherwise absent.
       type: boolean
     FeedEventPage:
       type: object
@@ -1106,15 +1106,17 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
-        resume_cursor: {type: string, description: "With not_in_backup for a feed cursor: the cursor that the events since the restore follow."}
+        resume_cursor: {type: string, description: "With not_in_backup for a feed cursor: the cursor that the events since the restore or recovery follow."}
         code:
           description: >-
             Match on this, not on detail. The status is 400 for invalid_*, 401 for unauthorized, 403 for read_only_key,
             404 for *_not_found, 405 for method_not_allowed, 410 for room_deleted and not_in_backup, 413 for too_large,
-            429 for overloaded, 500 for internal_error, 503 for unavailable and restore_incomplete, and otherwise 409.
+            429 for overloaded, 500 for internal_error, 503 for unavailable, restore_incomplete and data_may_be_lost, and
+            otherwise 409.
           type: string
           enum: [invalid_request, invalid_json, invalid_field, unauthorized, read_only_key, route_not_found,
             room_not_found, question_not_found, feed_not_found, node_not_found, method_not_allowed, body_differs,
             previous_question_open, question_out_of_order, room_read_only, drain_refused, not_in_backup, too_large,
             overloaded, internal_error, unavailable, player_not_found, room_closed, question_open, too_many_judgements,
-            stale_fencing_token, room_deleted, checkpoint_lost, import_refused, restore_incomplete, upgrade_incomplete]
+            stale_fencing_token, room_deleted, checkpoint_lost, import_refused, restore_incomplete, upgrade_incomplete,
+            data_may_be_lost]

@@ -13,8 +13,9 @@ const EXPLANATIONS = {
   room_deleted: 'This room has been deleted.',
   room_closed: 'This room is closed, and its results are final.',
   room_read_only:
-    'This room was restored from a backup and takes no more players or questions. Create a new room to play.',
+    'This room predates a restore or a recovery and takes no more players or questions. Create a new room to play.',
   not_in_backup: 'This data is missing, because the cluster was restored from an older backup.',
+  data_may_be_lost: 'This data is missing, and may have been lost when the cluster was recovered from failed disks.',
   body_differs: 'Another question opened first. This one was not sent, and is still in the form.',
   previous_question_open: 'The previous question is still open. Wait for its result, or void it.',
   question_open: 'A question is still open. Wait for its result, or void it.',

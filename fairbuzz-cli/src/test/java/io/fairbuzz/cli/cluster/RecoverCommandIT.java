@@ -61,6 +61,9 @@ class RecoverCommandIT extends ClusterFixture {
             cluster.waitUntilReady("n3");
             assertThat(host.awaitRuling(expectedRuling.roomId(), 1).join()).isEqualTo(expectedRuling);
             assertThat(playEmptyQuestion(host).roomId()).isNotEqualTo(expectedRuling.roomId());
+            String nextTarget = "/v1/rooms/" + expectedRuling.roomId() + "/questions/2/ruling";
+            assertThat(host.sendOnce(0, "GET", nextTarget, null).join().status())
+                    .isEqualTo(lostNodes.equals("n1") ? 404 : 503);
 
             cluster.addNodes(1);
             waitForStatus(

@@ -100,6 +100,10 @@ public final class Archive {
         return new RestoreStore(store, rooms);
     }
 
+    public HistoryLossStore getHistoryLosses() {
+        return new HistoryLossStore(store, getRestore());
+    }
+
     public RosterMigration getRosterMigration() {
         return new RosterMigration(store, rooms, roster);
     }

@@ -37,6 +37,7 @@ final class ArchiveKeys {
     private static final byte ROSTER_MIGRATION = (byte) 201;
     private static final byte PENDING_COMPACTION = (byte) 202;
     private static final byte ROSTER_MERGE = (byte) 210;
+    private static final byte RESET_EPOCH = (byte) 220;
     private static final byte WRITE_OUTCOME = (byte) 230;
     private static final byte WRITE_SLOT = (byte) 231;
     private static final byte NEXT_WRITE_INDEX = (byte) 232;
@@ -91,6 +92,10 @@ final class ArchiveKeys {
 
     static byte[] createRestoreProgressKey() {
         return new byte[] {RESTORE_PROGRESS};
+    }
+
+    static byte[] createResetEpochKey() {
+        return new byte[] {RESET_EPOCH};
     }
 
     static byte[] createRosterMigrationKey() {

@@ -104,7 +104,7 @@ public final class BackupCut {
         }
         if (ArchiveKeys.ROOMS.contains(key)) {
             RoomHeader read = RoomHeader.read(reader);
-            RoomHeader header = RoomHeader.create(read.settings(), read.metadata(), read.activeTick())
+            RoomHeader header = RoomHeader.create(read.settings(), read.metadata(), read.activeTick(), read.epoch())
                     .withLastRuled(lastRuled);
             return new StoredValue(key, (closedRoomIds.contains(roomId) ? header.withClosed(false) : header).encode());
         }

@@ -7,8 +7,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The feed positions after {@code lastPosition}, up to and including {@code resumePosition}. A restore leaves them unused, because
- * the original cluster may have published other events there.
+ * The feed positions after {@code lastPosition}, up to and including {@code resumePosition}. A restore or a recovery leaves them unused, because
+ * the lost history may have published other events there.
  */
 public record FeedGap(long lastPosition, long resumePosition) implements Encodable {
     /** Exceeds every position of a shard that was never restored. */

@@ -22,7 +22,7 @@ public final class HeaderRepair {
 
     /** A room without a header gets {@code defaultSettings}, which no restored room plays with. */
     public HeaderRepair(RoomSettings defaultSettings) {
-        defaultHeader = RoomHeader.create(defaultSettings, RoomMetadata.NONE, 0);
+        defaultHeader = RoomHeader.create(defaultSettings, RoomMetadata.NONE, 0, 0);
     }
 
     /** Requires key order. */

@@ -62,7 +62,7 @@ public final class RestoreStore {
         store.put(ArchiveKeys.createRestoreProgressKey(), progress.encode());
     }
 
-    /** Returns the gaps of this and all earlier restores, in order. */
+    /** Returns the gaps of all restores and recoveries, in order. */
     public List<FeedGap> listGaps() {
         return store.listValues(ArchiveKeys.FEED_GAPS, Integer.MAX_VALUE, FeedGap::read);
     }

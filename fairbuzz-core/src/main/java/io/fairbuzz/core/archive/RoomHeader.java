@@ -11,7 +11,8 @@ import io.fairbuzz.core.model.RoomSettings;
  * @param lastRuled the number of its last question with a ruling, or 0
  * @param activeTick the retention clock at its last activity; maintained only with a retention period
  * @param lastJudgedWhileOpen the number of the last question that got a judgement before its ruling, or 0
- * @param closedAfterRestore whether the room was open in a backup from which it was restored, and is now closed
+ * @param closedAfterRestore whether the room was open in a restored backup or at a loss of history, and is now closed
+ * @param epoch the shard's {@link HistoryLossStore#readEpoch} at the creation
  */
 public record RoomHeader(
         RoomSettings settings,
@@ -20,27 +21,35 @@ public record RoomHeader(
         boolean closed,
         long activeTick,
         int lastJudgedWhileOpen,
-        boolean closedAfterRestore)
+        boolean closedAfterRestore,
+        long epoch)
         implements Encodable {
-    public static RoomHeader create(RoomSettings settings, RoomMetadata metadata, long tick) {
-        return new RoomHeader(settings, 0, metadata, false, tick, 0, false);
+    public static RoomHeader create(RoomSettings settings, RoomMetadata metadata, long tick, long epoch) {
+        return new RoomHeader(settings, 0, metadata, false, tick, 0, false, epoch);
+    }
+
+    /** Returns whether the room was still open when a restore or a loss of history cut off its records. Requires that one did. */
+    public boolean wasInterrupted() {
+        return !closed || closedAfterRestore;
     }
 
     public RoomHeader withLastRuled(int question) {
         return new RoomHeader(
-                settings, question, metadata, closed, activeTick, lastJudgedWhileOpen, closedAfterRestore);
+                settings, question, metadata, closed, activeTick, lastJudgedWhileOpen, closedAfterRestore, epoch);
     }
 
     public RoomHeader withClosed(boolean afterRestore) {
-        return new RoomHeader(settings, lastRuled, metadata, true, activeTick, lastJudgedWhileOpen, afterRestore);
+        return new RoomHeader(
+                settings, lastRuled, metadata, true, activeTick, lastJudgedWhileOpen, afterRestore, epoch);
     }
 
     public RoomHeader withActiveTick(long tick) {
-        return new RoomHeader(settings, lastRuled, metadata, closed, tick, lastJudgedWhileOpen, closedAfterRestore);
+        return new RoomHeader(
+                settings, lastRuled, metadata, closed, tick, lastJudgedWhileOpen, closedAfterRestore, epoch);
     }
 
     public RoomHeader withLastJudgedWhileOpen(int question) {
-        return new RoomHeader(settings, lastRuled, metadata, closed, activeTick, question, closedAfterRestore);
+        return new RoomHeader(settings, lastRuled, metadata, closed, activeTick, question, closedAfterRestore, epoch);
     }
 
     /** Reads a whole stored value, which ends after {@code lastRuled} in format 1. */
@@ -55,8 +64,9 @@ public record RoomHeader(
                         reader.readBoolean(),
                         reader.readLong(),
                         reader.readInt(),
-                        reader.hasRemaining() && reader.readBoolean())
-                : create(settings, RoomMetadata.NONE, 0).withLastRuled(lastRuled);
+                        reader.hasRemaining() && reader.readBoolean(),
+                        reader.hasRemaining() ? reader.readLong() : 0)
+                : create(settings, RoomMetadata.NONE, 0, 0).withLastRuled(lastRuled);
     }
 
     @Override
@@ -67,8 +77,11 @@ public record RoomHeader(
                 .writeBoolean(closed)
                 .writeNumber(activeTick)
                 .writeNumber(lastJudgedWhileOpen);
-        if (closedAfterRestore) {
-            writer.writeBoolean(true);
+        if (closedAfterRestore || epoch > 0) {
+            writer.writeBoolean(closedAfterRestore);
+        }
+        if (epoch > 0) {
+            writer.writeNumber(epoch);
         }
     }
 }

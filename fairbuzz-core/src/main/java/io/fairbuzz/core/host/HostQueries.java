@@ -199,7 +199,8 @@ public final class HostQueries {
 
     private QueryStep readFeed(HostRequest.GetFeed request) {
         long feedLength = state.getRulingCount();
-        List<FeedGap> gaps = readOnly ? archive.getRestore().listGaps() : List.of();
+        List<FeedGap> gaps =
+                readOnly || state.getEpoch() > 0 ? archive.getRestore().listGaps() : List.of();
         FeedGap gap = FeedGap.findGap(gaps, request.after(), feedLength);
         if (gap != null) {
             return new QueryStep.Done(new HostReply.CursorNotInBackup(gap.lastPosition()));
@@ -221,6 +222,9 @@ public final class HostQueries {
         }
         if (readOnly) {
             return new HostReply.Failure(HostReply.Reason.NOT_IN_BACKUP);
+        }
+        if (state.mayLackRecords(roomId)) {
+            return new HostReply.Failure(HostReply.Reason.DATA_MAY_BE_LOST);
         }
         return new HostReply.Failure(
                 roomExists ? HostReply.Reason.QUESTION_NOT_FOUND : HostReply.Reason.ROOM_NOT_FOUND);

@@ -42,7 +42,7 @@ public sealed interface HostReply extends Encodable {
         QUESTION_OUT_OF_ORDER,
         /** The feed cursor is past the last ruling. */
         CURSOR_OUT_OF_RANGE,
-        /** The shard was restored from a backup and accepts no change. */
+        /** The room predates a restore or a loss of history, and takes no players or questions. */
         READ_ONLY,
         /** The backup does not hold the room or ruling, which may have existed after it was taken. */
         NOT_IN_BACKUP,
@@ -60,7 +60,9 @@ public sealed interface HostReply extends Encodable {
         /** The open questions fill their share of the heap. A retry is safe. */
         QUESTION_MEMORY_FULL,
         /** The shard awaits the rest of its backup. A retry is safe. */
-        RESTORE_INCOMPLETE
+        RESTORE_INCOMPLETE,
+        /** The shard lacks the room or question, which may have been lost in a recovery. */
+        DATA_MAY_BE_LOST
     }
 
     /**
@@ -284,7 +286,7 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
-    /** The feed cursor is newer than the restored backup. The events since the restore follow {@code resumeCursor}. */
+    /** The feed cursor is newer than the restored backup or the recovered log. The events since then follow {@code resumeCursor}. */
     record CursorNotInBackup(long resumeCursor) implements HostReply {
         @Override
         public void write(BinaryWriter writer) {

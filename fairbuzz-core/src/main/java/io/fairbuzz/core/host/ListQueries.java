@@ -123,10 +123,10 @@ final class ListQueries {
                 mayLackJudgements(roomId));
     }
 
-    /** The original cluster may have accepted judgements after the backup, unless the room was closed by then. */
+    /** The history after a backup or a recovered log may hold judgements, unless the room was closed by then. */
     private boolean mayLackJudgements(String roomId) {
         RoomHeader header = restored ? archive.getRooms().findHeader(roomId) : null;
-        return header != null && (!header.closed() || header.closedAfterRestore());
+        return (header != null && header.wasInterrupted()) || state.mayLackRecords(roomId);
     }
 
     private @Nullable ListedQuestion describeOpenQuestion(Room room) {

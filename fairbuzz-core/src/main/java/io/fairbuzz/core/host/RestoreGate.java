@@ -1,5 +1,6 @@
 package io.fairbuzz.core.host;
 
+import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
@@ -40,6 +41,11 @@ public final class RestoreGate {
             case UNRECORDED -> isQuery ? null : HostReply.Reason.RESTORE_INCOMPLETE;
             case FINISHED -> isQuery ? null : findCommandRefusal(state, request);
         };
+    }
+
+    /** A restored shard has unused feed positions only once its restore has finished. */
+    public static boolean canAppendToFeed(ShardState state, boolean restored) {
+        return !restored || state.getArchive().getRestore().readProgress().phase() == RestoreProgress.Phase.FINISHED;
     }
 
     private static HostReply.@Nullable Reason findCommandRefusal(ShardState state, HostRequest request) {

@@ -62,7 +62,7 @@ public final class RoomCommands {
                         create.roomId(),
                         new LogRecord.CreateRoom(create.roomId(), create.settings(), create.metadata()),
                         effective -> reply.accept(
-                                archive.getRooms().isDeleted(create.roomId())
+                                state.findRoom(create.roomId()) == null
                                         ? explainRejection(create.roomId())
                                         : new HostReply.Created(!effective)));
             case HostRequest.ClaimRoomId claim ->
@@ -158,20 +158,24 @@ public final class RoomCommands {
         }
     }
 
-    /** Returns why a record had no effect on a room that is missing or closed. */
+    /** Returns why a record had no effect on a room that is missing, closed or read-only. */
     public HostReply explainRejection(String roomId) {
-        if (state.findRoom(roomId) != null) {
-            return new HostReply.Failure(HostReply.Reason.ROOM_CLOSED);
+        Room room = state.findRoom(roomId);
+        if (room != null) {
+            return new HostReply.Failure(room.isClosed() ? HostReply.Reason.ROOM_CLOSED : HostReply.Reason.READ_ONLY);
         }
         if (archive.getRooms().isDeleted(roomId)) {
             return new HostReply.Failure(HostReply.Reason.ROOM_DELETED);
         }
-        return new HostReply.Failure(restored ? HostReply.Reason.NOT_IN_BACKUP : HostReply.Reason.ROOM_NOT_FOUND);
+        if (restored) {
+            return new HostReply.Failure(HostReply.Reason.NOT_IN_BACKUP);
+        }
+        return new HostReply.Failure(
+                state.mayLackRecords(roomId) ? HostReply.Reason.DATA_MAY_BE_LOST : HostReply.Reason.ROOM_NOT_FOUND);
     }
 
-    /** A restored shard has unused feed positions only once its restore has finished. */
     private boolean canAppendToFeed() {
-        return !restored || isInPhase(RestoreProgress.Phase.FINISHED);
+        return RestoreGate.canAppendToFeed(state, restored);
     }
 
     private boolean isInPhase(RestoreProgress.Phase phase) {
@@ -298,7 +302,10 @@ public final class RoomCommands {
     private HostReply explainRejectedJudgement(Room room, HostRequest.Judge request) {
         String playerId = request.playerId();
         if (playerId == null || request.question() > room.getLastQuestion()) {
-            return new HostReply.Failure(HostReply.Reason.QUESTION_NOT_FOUND);
+            return new HostReply.Failure(
+                    state.mayLackRecords(room.getId())
+                            ? HostReply.Reason.DATA_MAY_BE_LOST
+                            : HostReply.Reason.QUESTION_NOT_FOUND);
         }
         return new HostReply.Failure(
                 Judgements.isParticipant(archive, room, request.question(), playerId)

@@ -3,27 +3,59 @@ package io.fairbuzz.core.log;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.RestoreProgress;
+import io.fairbuzz.core.archive.RoomHeader;
 
 /** Appends to a shard's feed, whose positions count from 1. */
 final class Feed {
     private final Archive archive;
     private long length;
     private long lateWinnerCount;
-    /** New items follow this position; 0 unless a restore has finished. */
+    /** New items follow this position; 0 unless the feed has a gap. */
     private long resumePosition;
+
+    private boolean restored;
+
+    /** That of the last loss of history. Any thread may read it. */
+    private volatile long epoch;
 
     Feed(Archive archive) {
         this.archive = archive;
+        epoch = archive.getHistoryLosses().readEpoch();
         loadResumePosition();
     }
 
     void loadResumePosition() {
         RestoreProgress progress = archive.getRestore().findProgress();
         resumePosition = progress == null ? 0 : progress.resumePosition();
+        restored = resumePosition > 0;
+        // An unfinished import has no gap of its own, and may hold arbitrary ones.
+        if (epoch > 0 && (progress == null || restored)) {
+            archive.getRestore()
+                    .listGaps()
+                    .forEach(gap -> resumePosition = Math.max(resumePosition, gap.resumePosition()));
+        }
     }
 
     boolean isRestored() {
-        return resumePosition > 0;
+        return restored;
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    void startEpoch(long newEpoch, boolean addsGap) {
+        if (addsGap) {
+            archive.getHistoryLosses().addFeedGap(length, newEpoch - epoch);
+        }
+        archive.getHistoryLosses().putEpoch(newEpoch);
+        epoch = newEpoch;
+        loadResumePosition();
+    }
+
+    /** Returns whether the lost history may hold later records of the room. */
+    boolean mayLackRecords(RoomHeader header) {
+        return header.epoch() < epoch && header.wasInterrupted();
     }
 
     long getLength() {
@@ -44,6 +76,11 @@ final class Feed {
             lateWinnerCount++;
         }
         length = Math.max(length, resumePosition) + 1;
-        archive.putFeedItem(length, item);
+        RoomHeader header = epoch == 0 ? null : archive.getRooms().findHeader(item.roomId());
+        archive.putFeedItem(
+                length,
+                header != null && mayLackRecords(header)
+                        ? new FeedItem(item.type(), item.roomId(), item.question(), item.sequence(), true)
+                        : item);
     }
 }

@@ -410,6 +410,23 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /**
+     * The first record of a new {@link io.fairbuzz.core.model.ResetEpochs epoch}: records after the previous one may have been
+     * committed and lost. Discards every open question and seat, and makes the open rooms read-only. {@code addsFeedGap} is
+     * false in a restored shard that has no feed gap yet.
+     */
+    record MarkHistoryLoss(long epoch, boolean addsFeedGap) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(110).writeNumber(epoch).writeBoolean(addsFeedGap);
+        }
+    }
+
     static LogRecord read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
@@ -452,6 +469,7 @@ public sealed interface LogRecord extends Encodable {
             case 70 -> new AnnounceMedia(reader.readString(), reader.readList(BinaryReader::readString));
             case 71 -> new IdentifiedWrite(reader.readHex(), read(reader));
             case 72 -> new RefuseWrite(reader.readHex(), reader.readString());
+            case 110 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean());
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

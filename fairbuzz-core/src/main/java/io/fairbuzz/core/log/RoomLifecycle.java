@@ -1,6 +1,7 @@
 package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomExpiry;
 import io.fairbuzz.core.archive.RoomHeader;
 import io.fairbuzz.core.archive.RoomStore;
@@ -26,7 +27,10 @@ final class RoomLifecycle {
         if (rooms.findHeader(roomId) != null || rooms.isDeleted(roomId)) {
             return false;
         }
-        RoomHeader header = RoomHeader.create(create.settings(), create.metadata(), tick);
+        if (feed.getEpoch() > 0 && rooms.findClaim(RoomClaim.computeSuccessorKeyHash(roomId)) != null) {
+            return false;
+        }
+        RoomHeader header = RoomHeader.create(create.settings(), create.metadata(), tick, feed.getEpoch());
         rooms.putHeader(roomId, header);
         if (create.metadata().retentionSeconds() > 0) {
             rooms.putExpiry(new RoomExpiry(roomId, Room.computeDueTick(header)));
@@ -58,7 +62,7 @@ final class RoomLifecycle {
         if (room.isClosed() || room.openQuestion != null) {
             return false;
         }
-        updateHeader(room, room.header.withClosed(feed.isRestored()));
+        updateHeader(room, room.header.withClosed(feed.isRestored() || feed.mayLackRecords(room.header)));
         if (appendsToFeed) {
             feed.appendItem(new FeedItem(FeedItem.Type.ROOM_CLOSED, room.getId(), 0, 0));
         }

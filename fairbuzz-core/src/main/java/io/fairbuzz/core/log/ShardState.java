@@ -10,6 +10,7 @@ import io.fairbuzz.core.archive.WriteOutcomeStore;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.model.RulingSummary;
 import java.util.Collection;
 import java.util.Collections;
@@ -111,6 +112,7 @@ public final class ShardState {
                 yield true;
             }
             case LogRecord.ImportPage next -> importPage(next.page());
+            case LogRecord.MarkHistoryLoss loss -> markHistoryLoss(loss);
             case LogRecord.MergeRoster merge -> archive.getRosterMerge().applyPage(merge.page());
             case LogRecord.MigrateRoster migrate -> {
                 archive.getRosterMigration().applyPage(migrate.page(), this::hasSeat);
@@ -224,6 +226,46 @@ public final class ShardState {
         return feed.getLength();
     }
 
+    /** Returns the epoch of the last marked loss of history, or 0. For any thread. */
+    public long getEpoch() {
+        return feed.getEpoch();
+    }
+
+    /** Returns whether a group in {@code term} has been recovered since the last marked loss. The state must not be served then. */
+    public boolean hasUnmarkedLoss(long term) {
+        return ResetEpochs.getEpoch(term) > getEpoch();
+    }
+
+    /** Returns whether a lost history may hold later records of the room, or its creation. Requires that it is not deleted. For any thread. */
+    public boolean mayLackRecords(String roomId) {
+        if (getEpoch() == 0) {
+            return false;
+        }
+        RoomHeader header = archive.getRooms().findHeader(roomId);
+        return header == null || feed.mayLackRecords(header);
+    }
+
+    /** Returns whether the room takes further players and questions. */
+    public boolean isPlayable(Room room) {
+        return !room.isClosed() && !feed.mayLackRecords(room.header);
+    }
+
+    /** The lost history may have ruled an open question with further answers, so that question never gets a ruling. */
+    private boolean markHistoryLoss(LogRecord.MarkHistoryLoss loss) {
+        if (loss.epoch() <= getEpoch()) {
+            return false;
+        }
+        feed.startEpoch(loss.epoch(), loss.addsFeedGap());
+        for (String roomId : List.copyOf(liveRooms.keySet())) {
+            updateRoom(roomId, room -> {
+                room.openQuestion = null;
+                List.copyOf(room.getSeats()).forEach(seat -> unseatPlayer(room, seat.playerId()));
+                return true;
+            });
+        }
+        return true;
+    }
+
     /** Stores what format 1 held only in the live state. */
     private void migrateRoom(Room room) {
         room.seats.forEach(seat -> archive.getRoster().markJoined(room.getId(), seat.playerId()));
@@ -250,18 +292,18 @@ public final class ShardState {
 
     private boolean updateRoster(String roomId, Consumer<RosterStore> update) {
         return updateRoom(roomId, room -> {
-            if (!room.isClosed()) {
+            if (isPlayable(room)) {
                 update.accept(archive.getRoster());
             }
-            return !room.isClosed();
+            return isPlayable(room);
         });
     }
 
     private boolean announceMedia(Room room, List<String> urls) {
-        if (!room.isClosed()) {
+        if (isPlayable(room)) {
             archive.getRooms().putMedia(room.getId(), urls);
         }
-        return !room.isClosed();
+        return isPlayable(room);
     }
 
     private boolean deleteRoom(LogRecord.DeleteRoom delete) {
@@ -337,7 +379,7 @@ public final class ShardState {
     }
 
     private boolean openQuestion(Room room, LogRecord.OpenQuestion open) {
-        if (room.isClosed() || room.openQuestion != null || open.question() != room.getLastRuled() + 1) {
+        if (!isPlayable(room) || room.openQuestion != null || open.question() != room.getLastRuled() + 1) {
             return false;
         }
         room.openQuestion = Question.open(open.question(), open.settings(), room.seats);

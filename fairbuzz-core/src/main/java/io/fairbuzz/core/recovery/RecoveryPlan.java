@@ -1,5 +1,6 @@
 package io.fairbuzz.core.recovery;
 
+import io.fairbuzz.core.model.ResetEpochs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param survivors the replicas that stop waiting for the lost nodes
  * @param newMembers empty if the members stay
- * @param reset null if a quorum of disks has survived
+ * @param reset null if the surviving disks hold every committed entry
  */
 public record RecoveryPlan(
         boolean feasible,
@@ -22,9 +23,6 @@ public record RecoveryPlan(
         List<String> survivors,
         List<String> newMembers,
         @Nullable HistoryReset reset) {
-    /** Exceeds the number of elections that a survivor can have missed, so that two histories share no term. */
-    static final long RESET_TERM_GAP = 1_000_000;
-
     /** {@code peerNodes} are the nodes to which the operator can send the plan. {@code reports} must not be empty. */
     public static RecoveryPlan createPlan(List<ReplicaReport> reports, List<String> lostNodes, Set<String> peerNodes) {
         String conflict = findConflict(reports, lostNodes);
@@ -64,17 +62,16 @@ public record RecoveryPlan(
         List<String> lostDisks = new ArrayList<>(lostNodes);
         lostDisks.addAll(listNodes(reports, ReplicaReport::wiped));
         HistoryReset reset = null;
-        if (quorumLost
-                || memberSets.stream()
-                        .anyMatch(memberSet -> 2 * countMembers(memberSet, lostDisks) > memberSet.size())) {
+        // Half of the members are no quorum, but they share a member with every quorum.
+        if (memberSets.stream().anyMatch(memberSet -> 2 * countMembers(memberSet, lostDisks) > memberSet.size())) {
             long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
-            reset = new HistoryReset(best.lastLogPosition(), maxTerm + RESET_TERM_GAP);
+            reset = new HistoryReset(best.lastLogPosition(), maxTerm + ResetEpochs.LENGTH);
         }
         if (quorumLost) {
             // A replica that was being added or removed can hold more than any surviving member.
             survivors.add(best.nodeId());
         }
-        Set<String> unlistedNodes = new TreeSet<>(reset == null ? waitingNodes : survivors);
+        Set<String> unlistedNodes = new TreeSet<>(reset == null && !quorumLost ? waitingNodes : survivors);
         unlistedNodes.removeAll(peerNodes);
         if (!unlistedNodes.isEmpty()) {
             return createRefusal("--peers lacks the running members " + unlistedNodes);

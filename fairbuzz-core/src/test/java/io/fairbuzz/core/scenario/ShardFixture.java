@@ -13,6 +13,7 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.JudgedRuling;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
@@ -197,6 +198,12 @@ final class ShardFixture implements ReplicaEnvironment {
         uncommitted.clear();
         commitsHeld = false;
         replica.startLeading(++term);
+    }
+
+    /** Starts the first term after a recovery that may have lost entries. */
+    void resetHistory() {
+        term += ResetEpochs.LENGTH;
+        failOver();
     }
 
     /** Elects a replica on node "n2", while the one on "n1" goes on sending heartbeats. */

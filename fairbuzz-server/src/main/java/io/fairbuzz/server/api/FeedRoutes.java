@@ -129,7 +129,7 @@ final class FeedRoutes {
         String type = Responses.getPublicName(item.type());
         RulingHeader header = event.ruling();
         // Only a room that was open in the backup can be judged or closed after its restore.
-        boolean followsRestore = event.position() > FeedGap.MIN_RESUME_POSITION;
+        boolean followsRestore = event.position() > FeedGap.MIN_RESUME_POSITION || item.followsLoss();
         if (header == null) {
             return item.question() == 0
                     ? FeedEvent.withoutOutcome(

@@ -32,7 +32,8 @@ final class MediaRoutes {
     private static final String MEDIA_PATH = ROOM_PATH + "/media";
 
     /** The refusals of a whole shard that no retry changes. Any other fails a bulk request, which is safe to repeat. */
-    private static final List<String> PERMANENT_CODES = List.of("room_not_found", "not_in_backup", "room_read_only");
+    private static final List<String> PERMANENT_CODES =
+            List.of("room_not_found", "not_in_backup", "room_read_only", "data_may_be_lost");
 
     private final ShardCalls shards;
     private final Executor workers;

@@ -75,14 +75,13 @@ final class RoomRoutes {
         String key = room.idempotencyKey();
         RoomMetadata metadata =
                 room.metadata().withCreationTime(System.currentTimeMillis(), cluster.getProtocolVersion());
+        RoomCreator creator = new RoomCreator(shards, placer, room.settings(), metadata);
         return placer.createRoomId(room.expectedPlayerCount())
-                .thenCompose(roomId -> key == null
-                        ? CompletableFuture.completedFuture(roomId)
-                        : claimRoomId(key, new RoomClaim(roomId, room.bodyHash())))
-                .thenCompose(roomId -> shards.callRoom(
-                                roomId, new HostRequest.CreateRoom(roomId, room.settings(), metadata))
-                        .thenApply(
-                                reply -> describeCreation(roomId, key != null && ((HostReply.Created) reply).retry())));
+                .thenCompose(newId -> key == null
+                        ? creator.createRoom(newId, true)
+                        : claimRoomId(key, new RoomClaim(newId, room.bodyHash()))
+                                .thenCompose(roomId -> creator.createRoom(roomId, roomId.equals(newId))))
+                .thenApply(creation -> describeCreation(creation.roomId(), key != null && creation.retry()));
     }
 
     /** Returns the room that {@code key} names. The first writable shard, which stays the first as the cluster grows, decides: it adopts the claim of a restored backup unless it has its own. */

@@ -187,7 +187,10 @@ final class ShardCalls {
                 throw createError(reason, subject);
             }
             if (reply instanceof HostReply.CursorNotInBackup(long resumeCursor)) {
-                throw createError(HostReply.Reason.NOT_IN_BACKUP, subject).withResumeCursor(resumeCursor);
+                throw new ApiException(
+                                ErrorCode.NOT_IN_BACKUP,
+                                "a restore or a recovery has lost the events of " + subject + " up to this cursor")
+                        .withResumeCursor(resumeCursor);
             }
             return reply;
         });
@@ -229,7 +232,8 @@ final class ShardCalls {
             case READ_ONLY ->
                 new ApiException(
                         ErrorCode.ROOM_READ_ONLY,
-                        subject + " was restored from a backup, and can only be read, judged, closed and deleted");
+                        subject
+                                + " predates a restore or a recovery, and can only be read, judged, closed and deleted");
             case RESTORE_INCOMPLETE ->
                 new ApiException(
                         ErrorCode.RESTORE_INCOMPLETE,
@@ -240,6 +244,11 @@ final class ShardCalls {
                         ErrorCode.NOT_IN_BACKUP,
                         "the restored backup does not hold this data of " + subject
                                 + ", which may have been written after the backup");
+            case DATA_MAY_BE_LOST ->
+                new ApiException(
+                        ErrorCode.DATA_MAY_BE_LOST,
+                        "the cluster does not hold this data of " + subject
+                                + ", which may have been lost with the disks that `fairbuzz recover` gave up");
             case ROOM_CLOSED ->
                 new ApiException(ErrorCode.ROOM_CLOSED, subject + " is closed, and its outcomes are final");
             case ROOM_DELETED -> new ApiException(ErrorCode.ROOM_DELETED, subject + " was deleted");

@@ -32,6 +32,9 @@ public interface ReplicatedLog extends AutoCloseable {
     @Nullable
     String getLeader();
 
+    /** Returns the term of the last known leader, which is current after {@link #confirmRead}. A volatile read. */
+    long getLeaderTerm();
+
     /** Returns how many followers have answered this leader within the step-down timeout. Takes no lock. */
     int countResponsiveFollowers();
 

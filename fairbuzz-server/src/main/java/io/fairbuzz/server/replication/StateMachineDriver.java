@@ -47,6 +47,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final Counter appliedEntries;
     private final Counter electionsWon;
     private volatile @Nullable String leader;
+    private volatile long leaderTerm;
     private volatile @Nullable Leadership leadership;
     private boolean checkpointScheduled;
     private long lastLedTerm;
@@ -83,6 +84,10 @@ final class StateMachineDriver extends StateMachineAdapter {
     @Nullable
     String getLeader() {
         return leader;
+    }
+
+    long getLeaderTerm() {
+        return leaderTerm;
     }
 
     @Nullable
@@ -233,6 +238,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         // Starts the digest of a new log, and covers the last entries of the previous leader.
         started.appendEntry(CHECKPOINT_ENTRY);
         leadership = started;
+        leaderTerm = term;
         leader = context.transport().getLocalNodeId();
         runOrHalt("start leading", () -> stateMachine.onLeaderStart(term));
     }
@@ -252,6 +258,7 @@ final class StateMachineDriver extends StateMachineAdapter {
 
     @Override
     public void onStartFollowing(LeaderChangeContext change) {
+        leaderTerm = change.getTerm();
         leader = change.getLeaderId().getIp();
     }
 
