@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,12 +32,7 @@ class RecoverCommandIT extends ClusterFixture {
     @ParameterizedTest
     @ValueSource(strings = {"n1", "n1,n2"})
     void survivorsServeOldRulingsAfterTheOverrideAndFillReplacementNodes(String lostNodes) throws Exception {
-        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3)
-                .withJvmOptions(List.of("-XX:TieredStopAtLevel=1"))
-                .withNodeSettings(slot -> {
-                    peerAddresses.put(slot.getNodeId(), NodeSlot.HOST + ":" + slot.getPeerPort());
-                    return Map.of("cluster.rebuild_delay_ms", "3000");
-                }));
+        startCluster(3, 3_000);
         try (HostClient host = new HostClient(getClientOptions("n3"))) {
             Ruling expectedRuling = playEmptyQuestion(host);
             String target = "/v1/rooms/" + expectedRuling.roomId() + "/questions/1/ruling?replica=local";
@@ -96,6 +92,36 @@ class RecoverCommandIT extends ClusterFixture {
                 }
             }
         }
+    }
+
+    @Test
+    void replacementsJoinAlthoughTheControlSurvivorMissedAMapChange() throws Exception {
+        startCluster(4, 15_000);
+        waitForStatus("full replication", status -> status.risks().isEmpty());
+        cluster.killNode("n3");
+        waitForStatus(
+                "n3 to be down",
+                status -> status.nodes().stream().anyMatch(node -> node.state().equals("down")));
+        Thread.sleep(2_000); // n4 receives that map with its next heartbeat.
+        for (String nodeId : List.of("n1", "n2")) {
+            cluster.killNode(nodeId);
+            peerAddresses.remove(nodeId);
+        }
+        cluster.restartNode("n3");
+        Polling.waitUntil(() -> runRecover("n1,n2", true) == 0, "recover to succeed", Duration.ofSeconds(90));
+
+        cluster.addNodes(2);
+
+        waitForStatus("full replication", status -> status.risks().isEmpty());
+    }
+
+    private void startCluster(int nodeCount, int rebuildDelayMillis) throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.of(directory, nodeCount)
+                .withJvmOptions(List.of("-XX:TieredStopAtLevel=1"))
+                .withNodeSettings(slot -> {
+                    peerAddresses.put(slot.getNodeId(), NodeSlot.HOST + ":" + slot.getPeerPort());
+                    return Map.of("cluster.rebuild_delay_ms", String.valueOf(rebuildDelayMillis));
+                }));
     }
 
     private int runRecover(String lostNodes, boolean acceptDataLoss) {

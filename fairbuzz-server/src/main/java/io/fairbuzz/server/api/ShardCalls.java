@@ -167,6 +167,9 @@ final class ShardCalls {
             return admin.confirmMap().handle((_, failure) -> {
                 boolean isAbsent =
                         failure == null && cluster.getReplicas(shard).isEmpty() && !cluster.isReadOnly(shard);
+                if (isAbsent && cluster.mayHaveLostShard(shard)) {
+                    throw createError(HostReply.Reason.DATA_MAY_BE_LOST, subject);
+                }
                 throw isAbsent
                         ? createAbsenceError(absentCode, subject)
                         : createError(HostReply.Reason.UNAVAILABLE, subject);

@@ -256,7 +256,8 @@ public final class ClusterAgent implements AutoCloseable {
                     shard == Assignment.CONTROL_GROUP ? 0 : services.getSeatCount(shard),
                     groups.getCompletedMoveVersion(shard),
                     status.disagreeingNodes(),
-                    status.leader() == null));
+                    status.leader() == null,
+                    status.members().size()));
         });
         ClusterMap map = cache.getMap();
         Member member = new Member(

@@ -119,16 +119,26 @@ final class ClusterMap {
     }
 
     MapChange toSnapshot() {
+        return createChangeFrom(EMPTY, version, nextShardId);
+    }
+
+    /** Returns the change from {@code base}, an earlier version, to this map's contents. */
+    MapChange createChangeFrom(ClusterMap base, long newVersion, int newNextShardId) {
         return new MapChange(
                 MapChange.FORMAT,
                 clusterId,
-                0,
-                version,
+                base.version,
+                newVersion,
                 members,
-                List.of(),
+                base.members.stream()
+                        .map(Member::nodeId)
+                        .filter(nodeId -> findMember(nodeId) == null)
+                        .toList(),
                 List.copyOf(getAssignments()),
-                List.of(),
-                nextShardId,
+                base.shardIds.stream()
+                        .filter(shard -> findAssignment(shard) == null)
+                        .toList(),
+                newNextShardId,
                 protocolVersion,
                 drainTombstones,
                 drainWriteIds,

@@ -21,6 +21,9 @@ public interface ClusterView {
     /** Returns whether {@code shard} predates a restore, and so must refuse every write. It need not exist. */
     boolean isReadOnly(int shard);
 
+    /** Returns whether {@code shard}, which the map lacks, may have existed before a recovery of the control group. */
+    boolean mayHaveLostShard(int shard);
+
     /** Returns the node IDs that hold {@code shard}, preferred leader first; empty if the shard is unknown. */
     List<String> getReplicas(int shard);
 

@@ -3,6 +3,7 @@ package io.fairbuzz.server.cluster;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.core.host.WriteFence;
+import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.config.ClusterConfig;
@@ -50,6 +51,7 @@ final class ControlReplica implements ReplicatedStateMachine {
     private volatile @Nullable ReplicatedLog log;
     private @Nullable MapPlanner planner;
     private WriteFence drainFence = new WriteFence(0);
+    private long ledTerm;
     private long proposedVersion;
     private long tickedAtNanos;
 
@@ -65,12 +67,13 @@ final class ControlReplica implements ReplicatedStateMachine {
         return startedLog;
     }
 
-    /** Returns false if this replica does not lead. */
+    /** Returns false if this replica does not lead, or cannot confirm a map yet. */
     boolean recordHeartbeat(Heartbeat heartbeat) {
+        boolean isCurrent = !mayLackChanges(ledTerm);
         if (planner != null) {
-            planner.recordHeartbeat(appliedMap, heartbeat);
+            planner.recordHeartbeat(isCurrent ? appliedMap : cache.getMap(), heartbeat);
         }
-        return planner != null;
+        return planner != null && isCurrent;
     }
 
     CompletableFuture<ClusterStatus> buildStatus(String localNodeId, ControlClient client) {
@@ -91,7 +94,11 @@ final class ControlReplica implements ReplicatedStateMachine {
     }
 
     CompletableFuture<Long> confirmVersion() {
-        return Objects.requireNonNull(log).confirmRead().thenApply(_ -> appliedMap.version);
+        ReplicatedLog startedLog = Objects.requireNonNull(log);
+        return startedLog.confirmRead().thenApply(_ -> {
+            requireAllChanges(startedLog.getLeaderTerm());
+            return appliedMap.version;
+        });
     }
 
     FencingToken issueFencingToken() {
@@ -144,6 +151,7 @@ final class ControlReplica implements ReplicatedStateMachine {
             LOGGER.info("Leading the control group in term {}", term);
             planner = new MapPlanner(config, new SplittableRandom(secureRandom.nextLong()), InstantSource.system());
             drainFence = new WriteFence(term);
+            ledTerm = term;
             proposedVersion = 0;
             tickedAtNanos = System.nanoTime();
             runTick(planner, term);
@@ -172,7 +180,7 @@ final class ControlReplica implements ReplicatedStateMachine {
 
     private void applyChange(MapChange change) {
         ClusterMap newMap = appliedMap.applyChanges(List.of(change));
-        cache.acceptChanges(List.of(change));
+        cache.acceptMap(newMap, change);
         if (!change.clusterId().equals(cache.getMap().clusterId)) {
             throw new IllegalStateException("the control log belongs to cluster " + change.clusterId()
                     + ", not to cluster " + cache.getMap().clusterId);
@@ -191,7 +199,7 @@ final class ControlReplica implements ReplicatedStateMachine {
         completeDrains(map);
         try {
             // The leadership can start before startGroup has returned the log.
-            MapChange change = log != null && map.version >= proposedVersion ? termPlanner.planChange(map) : null;
+            MapChange change = log != null && map.version >= proposedVersion ? planChange(termPlanner, map) : null;
             if (change != null) {
                 logChange(map, change);
                 Objects.requireNonNull(log).append(term, ClusterJson.encodeValue(change));
@@ -205,6 +213,23 @@ final class ControlReplica implements ReplicatedStateMachine {
         long intervalMillis = Math.clamp(map.members.size(), map.shardIdsForNewRooms.isEmpty() ? 50 : 250, 1000);
 
         executor.schedule(() -> runTick(termPlanner, term), intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private @Nullable MapChange planChange(MapPlanner termPlanner, ClusterMap map) {
+        return mayLackChanges(ledTerm)
+                ? termPlanner.planEpochStart(map, cache.getMap(), ResetEpochs.getEpoch(ledTerm))
+                : termPlanner.planChange(map);
+    }
+
+    /** Returns whether a recovery before {@code term} may have lost changes that other nodes have received. */
+    private boolean mayLackChanges(long term) {
+        return ResetEpochs.getEpoch(term) > ResetEpochs.getEpoch(appliedMap.version) && cache.getMap().version > 0;
+    }
+
+    private void requireAllChanges(long term) {
+        if (mayLackChanges(term)) {
+            throw new ReplicationException("the control group is collecting the newest map after its recovery");
+        }
     }
 
     private void completeDrains(ClusterMap map) {
@@ -223,6 +248,7 @@ final class ControlReplica implements ReplicatedStateMachine {
         if (planner == null) {
             throw new ReplicationException("this node does not lead the control group");
         }
+        requireAllChanges(ledTerm);
         return planner;
     }
 

@@ -44,6 +44,7 @@ record Heartbeat(
      * @param completedMoveVersion the version of the last {@link Assignment.Move} that it committed as leader, or 0
      * @param disagreeingNodes members whose digest of the applied entries differs
      * @param leaderless whether the replica has no contact with a leader; false before release 0.4.0
+     * @param memberCount that in the replica's log, which {@code recover} can make lower than the map's; 0 before release 0.4.0
      */
     record ReplicaReport(
             int shard,
@@ -54,7 +55,8 @@ record Heartbeat(
             int seatCount,
             long completedMoveVersion,
             List<String> disagreeingNodes,
-            boolean leaderless) {
+            boolean leaderless,
+            int memberCount) {
         boolean isReplicating() {
             return !recovering && !leaderless;
         }

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.transport.ProtocolVersions;
 import java.time.Duration;
@@ -65,6 +66,14 @@ public final class MapCache implements ClusterView {
         }
     }
 
+    /** Accepts {@code newMap}, which {@code change} has led to. The first change after a recovery may be based on an older map than the cached one. */
+    void acceptMap(ClusterMap newMap, MapChange change) {
+        acceptChanges(List.of(change));
+        if (map.version < newMap.version) {
+            acceptChanges(List.of(newMap.toSnapshot()));
+        }
+    }
+
     /** Returns what a node at {@code version} lacks: changes if they are still held, otherwise the whole map. */
     synchronized List<MapChange> getChangesAfter(long version) {
         if (version >= map.version) {
@@ -120,6 +129,11 @@ public final class MapCache implements ClusterView {
     @Override
     public boolean isReadOnly(int shard) {
         return shard < firstShardId;
+    }
+
+    @Override
+    public boolean mayHaveLostShard(int shard) {
+        return ResetEpochs.getEpoch(map.version) > 0 && shard < map.nextShardId;
     }
 
     @Override

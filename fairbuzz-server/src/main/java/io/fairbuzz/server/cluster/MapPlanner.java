@@ -1,6 +1,7 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.config.ClusterConfig;
 import java.time.Instant;
@@ -158,6 +159,28 @@ final class MapPlanner {
         }
         removeUnusedMembers(map, lostNodeIds);
         return map.computeChange(base.version == 0 ? HexFormat.of().toHexDigits(random.nextLong()) : base.clusterId);
+    }
+
+    /**
+     * Returns the first change after a recovery of the control group, or null while a node may hold a newer map than {@code
+     * cached}. Every cached map was committed, so the change adopts it. It skips the versions and shard IDs that the lost history
+     * may have issued to nodes that are down.
+     */
+    @Nullable
+    MapChange planEpochStart(ClusterMap base, ClusterMap cached, long epoch) {
+        heartbeats.setHeartbeatInterval(Heartbeat.computeIntervalMillis(config, cached));
+        Set<String> nodeIds = new HashSet<>();
+        cached.members.forEach(member -> nodeIds.add(member.nodeId()));
+        heartbeats.getNodeIds().forEach(nodeIds::add);
+        for (String nodeId : nodeIds) {
+            Heartbeat heartbeat = heartbeats.findHeartbeat(nodeId);
+            if (heartbeat == null ? heartbeats.getDownMillis(nodeId) < 0 : heartbeat.mapVersion() > cached.version) {
+                return null;
+            }
+        }
+        int skippedShardCount = cached.nextShardId > config.firstShardId() ? ClusterConfig.MAX_NODE_COUNT : 0;
+        return cached.createChangeFrom(
+                base, Math.max(epoch * ResetEpochs.LENGTH, cached.version + 1), cached.nextShardId + skippedShardCount);
     }
 
     private void balanceLoad(ClusterMap base, MapEditor map) {

@@ -233,8 +233,12 @@ final class StatusBuilder {
                 .map(replica -> replica.nodeId() + " is " + replica.role())
                 .toList();
         String detail = problems.isEmpty() ? "." : ": " + String.join(", ", problems) + ".";
-        if (leader == null
-                || 2 * assignment.replicas().stream().filter(this::isSilent).count() >= members.size()) {
+        ReplicaReport leaderReport = heartbeats.findReplica(leader, assignment.shard());
+        int memberCount = leaderReport == null || leaderReport.memberCount() == 0
+                ? members.size()
+                : Math.min(members.size(), leaderReport.memberCount());
+        long silentCount = assignment.replicas().stream().filter(this::isSilent).count();
+        if (leader == null || 2 * (members.size() - silentCount) <= memberCount) {
             risks.add(name + (leader == null ? " has no leader" : " has no majority") + detail);
             return "unavailable";
         } else if (!problems.isEmpty()) {

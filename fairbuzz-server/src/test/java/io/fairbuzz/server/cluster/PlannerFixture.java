@@ -38,6 +38,9 @@ final class PlannerFixture {
     ClusterMap map = ClusterMap.EMPTY;
     int startedMoveCount;
     boolean movesComplete = true;
+    /** Whether {@code recover} has reduced each group to its running members. */
+    boolean recovered;
+
     private final SplittableRandom random;
     private final Map<Integer, Integer> seatCounts = new HashMap<>();
     private final Map<String, Map<Integer, Integer>> connections = new HashMap<>();
@@ -134,15 +137,14 @@ final class PlannerFixture {
         return StatusBuilder.buildStatus(config, map, new NodeReports(planner.heartbeats, Set.of()), "n1", null);
     }
 
-    private void sendHeartbeats() {
+    void sendHeartbeats() {
         Map<String, List<ReplicaReport>> reports = new HashMap<>();
         for (Assignment assignment : map.getAssignments()) {
             List<String> running = assignment.replicas().stream()
                     .filter(runningNodes::containsKey)
                     .toList();
-            int requiredCount = assignment.formed()
-                    ? assignment.replicas().size() / 2 + 1
-                    : assignment.replicas().size();
+            int memberCount = recovered ? running.size() : assignment.replicas().size();
+            int requiredCount = assignment.formed() ? memberCount / 2 + 1 : memberCount;
             String leader = running.size() >= requiredCount ? running.getFirst() : "";
             boolean moved = movesComplete
                     && assignment.move() != null
@@ -160,7 +162,8 @@ final class PlannerFixture {
                                 countSeats(assignment.shard()),
                                 moved ? assignment.move().version() : 0,
                                 List.of(),
-                                leaderlessNodeIds.contains(nodeId)));
+                                leaderlessNodeIds.contains(nodeId),
+                                memberCount));
             }
         }
         runningNodes.forEach((nodeId, member) -> planner.recordHeartbeat(

@@ -1,0 +1,53 @@
+package io.fairbuzz.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.model.ResetEpochs;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ControlRecoveryTest {
+    private final PlannerFixture fixture = PlannerFixture.formCluster(3);
+
+    @Test
+    void recoveredLeaderAdoptsTheNewestCachedMapAndSkipsVersionsAndShardIds() {
+        ClusterMap applied = fixture.map;
+        fixture.addNodes(4, Integer.MAX_VALUE, 1);
+        fixture.runSeconds(30);
+        ClusterMap cached = fixture.map;
+        fixture.runningNodes.keySet().removeAll(Set.of("n1", "n2"));
+        fixture.replaceControlLeader();
+        assertThat(fixture.planner.planEpochStart(applied, cached, 1))
+                .as("before any report")
+                .isNull();
+        for (int second = 0; second < 11; second++) {
+            fixture.sendHeartbeats();
+            fixture.planner.heartbeats.advanceClock(1000);
+        }
+        assertThat(fixture.planner.planEpochStart(applied, applied, 1))
+                .as("while a node has a newer map")
+                .isNull();
+
+        MapChange change = fixture.planner.planEpochStart(applied, cached, 1);
+        MapCache cache = new MapCache(0, List.of());
+        cache.acceptChanges(List.of(cached.toSnapshot()));
+        cache.acceptMap(applied.applyChanges(List.of(change)), change);
+
+        assertThat(cache.getMap().version).isEqualTo(ResetEpochs.LENGTH);
+        assertThat(cache.getMap().getAssignments()).containsExactlyElementsOf(cached.getAssignments());
+        assertThat(cache.mayHaveLostShard(cached.nextShardId)).isTrue();
+        assertThat(cache.getChangesAfter(cached.version + 1))
+                .containsExactly(cache.getMap().toSnapshot());
+    }
+
+    @Test
+    void questionsCanRunInShardsThatWereReducedToTheirSurvivor() {
+        fixture.runningNodes.keySet().removeAll(Set.of("n1", "n2"));
+        fixture.recovered = true;
+        fixture.runSeconds(8);
+
+        assertThat(fixture.getStatus().questionsCanRun()).isTrue();
+        assertThat(fixture.getStatus().shards()).allMatch(shard -> shard.state().equals("degraded"));
+    }
+}
