@@ -23,8 +23,9 @@ public record RecoveryPlan(
         List<String> survivors,
         List<String> newMembers,
         @Nullable HistoryReset reset) {
-    /** {@code peerNodes} are the nodes to which the operator can send the plan. {@code reports} must not be empty. */
-    public static RecoveryPlan createPlan(List<ReplicaReport> reports, List<String> lostNodes, Set<String> peerNodes) {
+    /** {@code peerNodes} are the nodes to which the operator can send the plan. {@code mappedNodes} are the group's replicas in the newest known map. {@code reports} must not be empty. */
+    public static RecoveryPlan createPlan(
+            List<ReplicaReport> reports, List<String> lostNodes, Set<String> peerNodes, List<String> mappedNodes) {
         String conflict = findConflict(reports, lostNodes);
         if (conflict != null) {
             return createRefusal(conflict);
@@ -52,11 +53,15 @@ public record RecoveryPlan(
         rule.declareLost(lostNodes);
         rule.evaluateRound(best, reports, false);
         Set<String> missingNodes = new TreeSet<>(survivors);
+        if (quorumLost) {
+            // The best log may be that of a removed replica, which does not know its successor.
+            mappedNodes.stream().filter(nodeId -> !lostNodes.contains(nodeId)).forEach(missingNodes::add);
+        }
         reports.forEach(report -> missingNodes.remove(report.nodeId()));
         missingNodes.addAll(rule.getMissingNodes());
         if (!missingNodes.isEmpty()) {
             return createRefusal("it is still waiting for members " + missingNodes
-                    + ", which must run a replica or be declared lost");
+                    + ", which must run a replica and be in --peers, or be declared lost");
         }
 
         List<String> lostDisks = new ArrayList<>(lostNodes);

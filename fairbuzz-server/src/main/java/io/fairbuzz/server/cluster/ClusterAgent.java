@@ -82,6 +82,7 @@ public final class ClusterAgent implements AutoCloseable {
         cache.setClusterIdListener(identity::bindCluster);
         cache.acceptChanges(
                 Stream.ofNullable(MapFile.findSnapshot(node.dataDirectory())).toList());
+        replication.setInventorySource(replicas::readInventory);
         cache.addChangeListener(() -> LockSupport.unpark(reconcileThread));
         new ControlServer(transport, cache, addresses, client, replicas, controlExecutor)
                 .registerHandlers(() -> createHeartbeat(List.of()));

@@ -2,6 +2,7 @@ package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.NodeConfig;
+import io.fairbuzz.server.replication.NodeInventory;
 import io.fairbuzz.server.replication.ReplicaDirectory;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
@@ -9,6 +10,7 @@ import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.storage.Directories;
 import io.fairbuzz.server.transport.ProtocolVersions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,11 +95,7 @@ final class LocalReplicas {
         }
 
         storeMapIfRelevant(map);
-        Set<Integer> unassignedShardIds = new HashSet<>(logs.keySet());
-        unassignedShardIds.addAll(services.listStoredShardIds());
-        if (Files.exists(getControlDirectory())) {
-            unassignedShardIds.add(Assignment.CONTROL_GROUP);
-        }
+        Set<Integer> unassignedShardIds = listLocalShardIds();
         for (Assignment assignment : map.getAssignments()) {
             if (assignment.getHosts().contains(node.nodeId())) {
                 unassignedShardIds.remove(assignment.shard());
@@ -125,6 +124,28 @@ final class LocalReplicas {
             obsoleteShardIds = retainedShardIds;
             wasRegistered |= isRegistered(cache.getMap());
         }
+    }
+
+    NodeInventory readInventory() {
+        ClusterMap map = cache.getMap();
+        Map<String, List<String>> replicasByGroup = map.getAssignments().stream()
+                .filter(Assignment::formed)
+                .collect(Collectors.toMap(assignment -> getGroupId(assignment.shard()), Assignment::replicas));
+        try {
+            return new NodeInventory(!listLocalShardIds().isEmpty(), map.version, replicasByGroup);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Returns the shards with a running or stored replica, the control group included. */
+    private Set<Integer> listLocalShardIds() throws IOException {
+        Set<Integer> shardIds = new HashSet<>(logs.keySet());
+        shardIds.addAll(services.listStoredShardIds());
+        if (Files.exists(getControlDirectory())) {
+            shardIds.add(Assignment.CONTROL_GROUP);
+        }
+        return shardIds;
     }
 
     /** Returns false while the map gives this node's ID to a process at another address. */

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,8 @@ public final class RaftReplicationService implements ReplicationService {
     /** Includes the groups that are still starting. */
     private final Set<String> groupIds = ConcurrentHashMap.newKeySet();
 
+    private volatile Supplier<NodeInventory> inventorySource = () -> new NodeInventory(true, 0, Map.of());
+
     public RaftReplicationService(NodeTransport transport, ReplicationOptions options, MeterRegistry meters) {
         this(transport, options, meters, FatalError::halt);
     }
@@ -73,7 +76,10 @@ public final class RaftReplicationService implements ReplicationService {
         transport.registerRequestHandler(MessageType.RAFT, this::handleRaftRequest);
         transport.registerRequestHandler(MessageType.RAFT_SNAPSHOT, this::handleRaftRequest);
         transport.registerRequestHandler(MessageType.RAFT_RECOVERY, this::handleReportRequest);
-        transport.registerRequestHandler(MessageType.RAFT_OVERRIDE, (_, payload) -> handleOverride(payload));
+        transport.registerRequestHandler(
+                MessageType.RAFT_OVERRIDE,
+                (_, payload) -> CompletableFuture.supplyAsync(() -> inventorySource.get(), context.blockingExecutor())
+                        .thenCompose(inventory -> handleOverride(payload, inventory)));
         transport.registerRequestHandler(MessageType.RAFT_DIGEST, (_, payload) -> handleDigestRequest(payload));
         transport.addDisconnectListener(
                 nodeId -> replicas.values().forEach(replica -> replica.handleDisconnect(nodeId)));
@@ -156,7 +162,7 @@ public final class RaftReplicationService implements ReplicationService {
                 RecoveryMessages.encode(getReplica(request.groupId()).findCheckpoint(request.index())));
     }
 
-    private CompletableFuture<byte[]> handleOverride(byte[] payload) {
+    private CompletableFuture<byte[]> handleOverride(byte[] payload, NodeInventory inventory) {
         RecoveryOverride.Request request = RecoveryMessages.decode(payload, RecoveryOverride.Request.class);
         RecoveryOverride override = request.override();
         if (override == null) {
@@ -165,12 +171,12 @@ public final class RaftReplicationService implements ReplicationService {
         if (override.lostNodes().contains(context.transport().getLocalNodeId())) {
             throw new ReplicationException("node " + context.transport().getLocalNodeId() + " is running");
         }
-        if (replicas.isEmpty() || replicas.size() < groupIds.size()) {
-            throw new ReplicationException("the node has no replicas or is still starting them");
+        if ((replicas.isEmpty() && inventory.hasStoredReplicas()) || replicas.size() < groupIds.size()) {
+            throw new ReplicationException("the node has not started its stored replicas yet");
         }
         Map<String, RecoveryOverride.GroupPlan> plans = request.plans();
         if (plans == null) {
-            return createNodeReport(override.groupId()).thenApply(RecoveryMessages::encode);
+            return createNodeReport(override.groupId(), inventory).thenApply(RecoveryMessages::encode);
         }
         if (request.incarnation() != incarnation) {
             throw new ReplicationException("the node has restarted since its report");
@@ -184,7 +190,8 @@ public final class RaftReplicationService implements ReplicationService {
                 .thenApply(_ -> new byte[0]);
     }
 
-    private CompletableFuture<RecoveryOverride.NodeReport> createNodeReport(@Nullable String onlyGroupId) {
+    private CompletableFuture<RecoveryOverride.NodeReport> createNodeReport(
+            @Nullable String onlyGroupId, NodeInventory inventory) {
         Map<String, List<ReplicaReport>> reportsByGroup = new ConcurrentHashMap<>();
         return CompletableFuture.allOf(replicas.entrySet().stream()
                         .filter(replica -> onlyGroupId == null || onlyGroupId.equals(replica.getKey()))
@@ -194,7 +201,12 @@ public final class RaftReplicationService implements ReplicationService {
                                 .thenAccept(reports -> reportsByGroup.put(replica.getKey(), reports)))
                         .toArray(CompletableFuture[]::new))
                 .thenApply(_ -> new RecoveryOverride.NodeReport(
-                        context.transport().getLocalNodeId(), incarnation, reportsByGroup));
+                        context.transport().getLocalNodeId(), incarnation, reportsByGroup, inventory));
+    }
+
+    @Override
+    public void setInventorySource(Supplier<NodeInventory> source) {
+        inventorySource = source;
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,7 +41,11 @@ public record RecoveryOverride(
     record Request(
             @Nullable RecoveryOverride override, @Nullable Map<String, GroupPlan> plans, long incarnation) {}
 
-    record NodeReport(String nodeId, long incarnation, Map<String, List<ReplicaReport>> reportsByGroup) {}
+    record NodeReport(
+            String nodeId,
+            long incarnation,
+            Map<String, List<ReplicaReport>> reportsByGroup,
+            NodeInventory inventory) {}
 
     record GroupPlan(RecoveryPlan plan, List<ReplicaReport> reports) {}
 
@@ -58,7 +63,12 @@ public record RecoveryOverride(
                 .stream()
                 .map(payload -> RecoveryMessages.decode(payload, NodeReport.class))
                 .toList();
-        Map<String, GroupPlan> plans = planGroups(nodes);
+        Map<String, List<String>> mappedReplicas = nodes.stream()
+                .map(NodeReport::inventory)
+                .max(Comparator.comparingLong(NodeInventory::mapVersion))
+                .orElseThrow()
+                .replicasByGroup();
+        Map<String, GroupPlan> plans = planGroups(nodes, mappedReplicas);
         if (plans.isEmpty()) {
             throw new IOException("no peer has a replica" + (groupId == null ? "" : " of groupId=" + groupId));
         }
@@ -78,10 +88,24 @@ public record RecoveryOverride(
                 feasible || !group.plan().feasible()
                         ? group.plan().description()
                         : "unchanged, because another group cannot be recovered; see --group")));
+        new TreeMap<>(mappedReplicas).forEach((id, replicas) -> {
+            List<String> survivors = replicas.stream()
+                    .filter(nodeId -> !lostNodes.contains(nodeId))
+                    .toList();
+            if (groupId == null && !plans.containsKey(id) && 2 * survivors.size() <= replicas.size()) {
+                outcomes.add(new Outcome(
+                        id,
+                        feasible,
+                        survivors.isEmpty()
+                                ? "NOT recovered, because all its replicas " + replicas
+                                        + " are lost. Start those nodes with empty disks and repeat the command, or restore a backup"
+                                : "NOT recovered, because --peers lacks its survivors " + survivors));
+            }
+        });
         return outcomes;
     }
 
-    private Map<String, GroupPlan> planGroups(List<NodeReport> nodes) {
+    private Map<String, GroupPlan> planGroups(List<NodeReport> nodes, Map<String, List<String>> mappedReplicas) {
         Map<String, Map<String, ReplicaReport>> reportsByGroup = new TreeMap<>();
         for (NodeReport node : nodes) {
             node.reportsByGroup().forEach((id, reports) -> {
@@ -99,7 +123,12 @@ public record RecoveryOverride(
         Map<String, GroupPlan> plans = new TreeMap<>();
         reportsByGroup.forEach((id, reportsByNode) -> {
             List<ReplicaReport> reports = List.copyOf(reportsByNode.values());
-            plans.put(id, new GroupPlan(RecoveryPlan.createPlan(reports, lostNodes, peerNodes), reports));
+            plans.put(
+                    id,
+                    new GroupPlan(
+                            RecoveryPlan.createPlan(
+                                    reports, lostNodes, peerNodes, mappedReplicas.getOrDefault(id, List.of())),
+                            reports));
         });
         return plans;
     }

@@ -3,6 +3,7 @@ package io.fairbuzz.server.replication;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Hosts this node's replicas of Raft groups. Thread-safe. */
 public interface ReplicationService extends AutoCloseable {
@@ -24,6 +25,9 @@ public interface ReplicationService extends AutoCloseable {
      * directory}. Otherwise that replica may hold the only copy of committed entries. Blocks for up to 2 s.
      */
     boolean canDeleteReplica(String groupId, Path directory, List<String> hosts) throws IOException;
+
+    /** Until this call, the node refuses an operator's recovery while it runs no replica. {@code source} may block. */
+    void setInventorySource(Supplier<NodeInventory> source);
 
     /** Closes every replica that is still open. */
     @Override

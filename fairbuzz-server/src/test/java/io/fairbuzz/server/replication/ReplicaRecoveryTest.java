@@ -2,11 +2,13 @@ package io.fairbuzz.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.model.ResetEpochs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -250,6 +252,46 @@ class ReplicaRecoveryTest {
 
         TestGroup.waitUntil("d refuses the other history", () -> !group.fatalErrors.isEmpty());
         assertThat(canDeleteReplica("d", "c")).isFalse();
+    }
+
+    @Test
+    void overrideAcceptsAPeerWithoutReplicasAndReportsAGroupThatIsLost() {
+        group.killNodes("a", "b");
+        group.startNode("d", MEMBERS);
+        group.getReplica("d").log().close();
+        TestGroup.waitUntil("c has no leader", () -> group.getReplica("c").log().getLeader() == null);
+        group.getReplica("d")
+                .service()
+                .setInventorySource(() -> new NodeInventory(false, 1, Map.of("other", List.of("a", "b"))));
+
+        assertThat(group.recoverGroup(List.of("c", "d"), "a", "b"))
+                .satisfiesExactly(
+                        outcome -> assertThat(outcome).isEqualTo("test: had lost its quorum; its members are now [c]"),
+                        outcome -> assertThat(outcome).startsWith("other: NOT recovered"));
+    }
+
+    @Test
+    void overrideWaitsForAMemberThatOnlyTheMapKnows() {
+        replaceMemberAndStopAll();
+        group.startNode("c", MEMBERS);
+        group.getReplica("c")
+                .service()
+                .setInventorySource(() -> new NodeInventory(true, 1, Map.of("test", List.of("a", "b", "d"))));
+
+        assertThat(group.declareLost("c", "a", "b")).singleElement().asString().contains("waiting for members [d]");
+    }
+
+    @Test
+    void lossOfHalfTheMembersStartsNoEpoch() {
+        group.changeMembers(List.of("a", "b"));
+        group.commitEntry("ruling");
+        group.killNodes("a", "c");
+        TestGroup.waitUntil("b has no leader", () -> group.getReplica("b").log().getLeader() == null);
+
+        group.declareLost("b", "a");
+
+        assertThat(group.readEntries("b")).containsExactly("question", "ruling");
+        assertThat(group.getReplica("b").log().getLeaderTerm()).isBetween(1L, ResetEpochs.LENGTH - 1);
     }
 
     private boolean canDeleteReplica(String nodeId, String host) throws IOException {
