@@ -53,8 +53,14 @@ public interface ReplicatedLog extends AutoCloseable {
     /** On the leader, hands over to the member {@code nodeId}. Succeeds once that node is known to lead. */
     CompletableFuture<Void> transferLeadership(String nodeId);
 
-    /** Makes the next entry start a new log file, so that a truncation can remove every earlier entry from the disk. */
-    void startNewSegment();
+    /**
+     * Returns the commit index, and starts a new log file after it, at the latest with the next proposed entry. A truncation can
+     * then remove every committed entry from the disk.
+     */
+    long startNewSegment();
+
+    /** Returns whether the log's files still hold an entry up to {@code index}. A truncation waits for the queued writes. */
+    boolean holdsEntriesUpTo(long index);
 
     /**
      * Saves a snapshot and truncates the log now. This also happens automatically as the log grows. Fails while a

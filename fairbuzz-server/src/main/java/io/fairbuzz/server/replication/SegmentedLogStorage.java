@@ -28,7 +28,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -57,8 +56,10 @@ final class SegmentedLogStorage implements LogStorage {
     /** A status query may still read the last term of a closed replica. */
     private volatile boolean closed;
 
-    private final AtomicBoolean newSegmentRequested = new AtomicBoolean();
     private Consumer<LogPosition> appendListener = _ -> {};
+    /** The first appended entry after this index starts a segment. */
+    private final AtomicLong segmentEndIndex = new AtomicLong(Long.MAX_VALUE);
+
     private long maxFirstIndex = Long.MAX_VALUE;
     private long maxUntaggedTerm = Long.MAX_VALUE;
 
@@ -180,6 +181,19 @@ final class SegmentedLogStorage implements LogStorage {
 
     @Override
     public int appendEntries(List<LogEntry> entries) {
+        long endIndex = segmentEndIndex.get();
+        int earlierCount = Math.clamp(endIndex - entries.getFirst().getId().getIndex() + 1, 0, entries.size());
+        if (earlierCount == entries.size()) {
+            return appendBatch(entries, false);
+        }
+        if (earlierCount > 0 && appendBatch(entries.subList(0, earlierCount), false) == 0) {
+            return 0;
+        }
+        segmentEndIndex.compareAndSet(endIndex, Long.MAX_VALUE);
+        return earlierCount + appendBatch(entries.subList(earlierCount, entries.size()), true);
+    }
+
+    private int appendBatch(List<LogEntry> entries, boolean startsSegment) {
         long startNanos = System.nanoTime();
         List<byte[]> payloads = new ArrayList<>(entries.size());
         for (LogEntry entry : entries) {
@@ -188,7 +202,8 @@ final class SegmentedLogStorage implements LogStorage {
         if (!runOrHalt("append to", () -> {
             payloads.set(0, ownerTag.tagEntry(payloads.getFirst()));
             try (var _ = StallWatchdog.INSTANCE.watchOperation("a log write", directory)) {
-                prepareSegment(entries.getFirst().getId().getIndex()).appendBatch(payloads, segmentBytes);
+                prepareSegment(entries.getFirst().getId().getIndex(), startsSegment)
+                        .appendBatch(payloads, segmentBytes);
             }
         })) {
             return 0;
@@ -200,16 +215,22 @@ final class SegmentedLogStorage implements LogStorage {
         return entries.size();
     }
 
-    void requestNewSegment() {
-        newSegmentRequested.set(true);
+    /** The entries up to {@code index} may still be queued for the disk, or be followed by stored ones. */
+    void requestNewSegmentAfter(long index) {
+        segmentEndIndex.set(index);
     }
 
-    private LogSegment prepareSegment(long index) throws IOException {
+    boolean holdsEntriesUpTo(long index) {
+        Map.Entry<Long, LogSegment> first = segments.firstEntry();
+        return first != null && first.getKey() <= index;
+    }
+
+    private LogSegment prepareSegment(long index, boolean startsSegment) throws IOException {
         LogSegment segment = findLastSegment();
         if (segment != null && segment.getNextIndex() != index) {
             throw new IOException("index=" + index + " does not follow lastLogIndex=" + getLastLogIndex());
         }
-        int maxUsedBytes = newSegmentRequested.getAndSet(false) ? 1 : segmentBytes;
+        int maxUsedBytes = startsSegment ? 1 : segmentBytes;
         if (segment == null || segment.getUsedBytes() >= maxUsedBytes) {
             segment = LogSegment.create(directory, index);
             segments.put(index, segment);

@@ -36,6 +36,8 @@ import org.slf4j.LoggerFactory;
 public final class RoomEraser implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RoomEraser.class);
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration TRUNCATION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration TRUNCATION_POLL_INTERVAL = Duration.ofMillis(10);
     private static final long STEP_TIMEOUT_MINUTES = 5;
     private static final long VIEW_TIMEOUT_SECONDS = 10;
     private static final int MAX_ROOMS_PER_PASS = 50_000;
@@ -134,7 +136,7 @@ public final class RoomEraser implements AutoCloseable {
         PlayerErasureStore players = hosted.archive.getPlayerErasures();
         Map<String, Long> erasureCounts = players.listPendingCompactions(MAX_ROOMS_PER_PASS);
         // The log is truncated in whole segments, and only up to the snapshot before the latest.
-        hosted.getLog().startNewSegment();
+        long lastErasedIndex = hosted.getLog().startNewSegment();
         // This also replaces the stored live state, which may hold the rooms' seats and questions.
         takeSnapshot(shard, hosted);
 
@@ -151,6 +153,7 @@ public final class RoomEraser implements AutoCloseable {
         }
         replacedSnapshots.put(shard, host.getRaftDirectory(shard).listSnapshots());
         takeSnapshot(shard, hosted);
+        waitForTruncation(hosted, lastErasedIndex);
 
         for (String roomId : roomIds) {
             updateStore(hosted, replica, () -> rooms.markErased(roomId));
@@ -159,6 +162,17 @@ public final class RoomEraser implements AutoCloseable {
             updateStore(hosted, replica, () -> players.markCompacted(room.getKey(), room.getValue()));
         }
         return roomIds.size() + erasureCounts.size();
+    }
+
+    private static void waitForTruncation(HostedReplica hosted, long index)
+            throws InterruptedException, TimeoutException {
+        long deadlineNanos = System.nanoTime() + TRUNCATION_TIMEOUT.toNanos();
+        while (hosted.getLog().holdsEntriesUpTo(index)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new TimeoutException("the log still holds entries up to index=" + index);
+            }
+            Thread.sleep(TRUNCATION_POLL_INTERVAL);
+        }
     }
 
     private static void updateStore(HostedReplica hosted, ShardReplica replica, Runnable update)

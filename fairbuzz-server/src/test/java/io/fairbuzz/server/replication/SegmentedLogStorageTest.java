@@ -75,6 +75,22 @@ class SegmentedLogStorageTest {
     }
 
     @Test
+    void requestedSegmentStartsAfterTheEntriesThatWereStillQueued() {
+        appendBatch(1, 1);
+        storage.requestNewSegmentAfter(3);
+        appendBatch(2, 2);
+        appendBatch(3, 5);
+        assertThat(storage.holdsEntriesUpTo(3)).isTrue();
+
+        storage.truncatePrefix(5);
+
+        assertThat(storage.holdsEntriesUpTo(3)).isFalse();
+        reopenStorage();
+        assertThat(List.of(storage.getFirstLogIndex(), storage.getLastLogIndex()))
+                .containsExactly(4L, 5L);
+    }
+
+    @Test
     void matchesAModelUnderRandomAppendsTruncationsAndRestarts() {
         Random random = new Random(1);
         NavigableMap<Long, LogEntry> expected = new TreeMap<>();
