@@ -10,4 +10,4 @@
 
 **Cost.** More requests and fsyncs in a burst; not measured again (commit-path.md has the earlier gain).
 
-**Test.** None: no code defers an entry any longer.
+**Test.** `ReplicatedLogTest.everyEntryOfABurstIsSentToBothFollowersAtOnce`, written after the removal.

@@ -3,6 +3,7 @@ package io.fairbuzz.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,7 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -54,6 +58,36 @@ class ReplicatedLogTest {
             group.commitEntry(expected.getLast());
             assertThat(group.readEntries(MEMBERS.get(index % 3))).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void everyEntryOfABurstIsSentToBothFollowersAtOnce() {
+        startGroup(ReplicationOptions.createDefault());
+        Map<Long, Map<String, Long>> sendTimesByIndex = new ConcurrentHashMap<>();
+        group.interceptor = (nodeId, request) -> {
+            if (request instanceof AppendEntriesRequest append) {
+                for (int offset = 1; offset <= append.getEntriesCount(); offset++) {
+                    sendTimesByIndex
+                            .computeIfAbsent(append.getPrevLogIndex() + offset, _ -> new ConcurrentHashMap<>())
+                            .putIfAbsent(nodeId, System.nanoTime());
+                }
+            }
+            return null;
+        };
+
+        for (int index = 0; index < 50; index++) {
+            group.commitEntry(index + "x".repeat(64 * 1024));
+        }
+        MEMBERS.forEach(group::readEntries);
+
+        List<Duration> lags = sendTimesByIndex.values().stream()
+                .map(Map::values)
+                .filter(times -> times.size() > 1)
+                .map(times -> Duration.ofNanos(Collections.max(times) - Collections.min(times)))
+                .sorted()
+                .toList();
+        assertThat(lags).hasSizeGreaterThanOrEqualTo(50);
+        assertThat(lags.get(lags.size() / 2)).as("the median lag").isLessThan(Duration.ofMillis(25));
     }
 
     @Test
