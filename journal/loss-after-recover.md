@@ -17,6 +17,9 @@ A retried creation could have made a lost room again, from a key that another sh
 retry after a mere failover, so the room gets a successor, which its own shard stores. Losing exactly half of the members is no longer a
 reset, because the other half holds every committed entry.
 
+A node that returned with discarded entries used to exit at each start, which looked like a crash. It now keeps running without
+heartbeats, is not ready, and logs the cause every 10 s.
+
 **Cost.** Games in a recovered shard end, even if its log happened to be complete. A mistyped room ID in it gets 503 for ever. A retried
 creation takes one more read. Below protocol version 4, the shard waits for the end of the upgrade.
 

@@ -11,7 +11,7 @@ separate groups.
 **Fix.** The command first collects the reports of all peers, which changes nothing. `RecoveryPlan` decides each group from
 its best log. Only if every peer replied and every plan is feasible are the plans sent. A recovery that gives up a quorum
 of disks is a `HistoryReset`: replicas store it, pass it on in their reports, and skip an epoch of terms, so that two histories
-share no log position. A replica with entries that a reset discarded stops its node instead of joining, and no node deletes a
+share no log position. A replica with entries that a reset discarded never joins, and no node deletes a
 replica that does not know the resets of the group's current hosts.
 
 **Cost.** The command and its peers must all have release 0.4.0. A peer that fails between the phases leaves some groups

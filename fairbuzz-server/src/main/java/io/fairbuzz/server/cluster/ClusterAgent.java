@@ -95,7 +95,7 @@ public final class ClusterAgent implements AutoCloseable {
 
     /** Returns whether the node has joined and caught up since it started, and is neither draining nor stopping. */
     public boolean isReady() {
-        return recovery.isDone() && !isLeaving();
+        return recovery.isDone() && !isLeaving() && replicas.findExclusionReason() == null;
     }
 
     /** Returns the seat count of the shards that this node leads. */
@@ -177,6 +177,14 @@ public final class ClusterAgent implements AutoCloseable {
         }
         long nextLogNanos = System.nanoTime() + WAIT_LOG_INTERVAL.toNanos();
         while (!closed) {
+            String exclusionReason = replicas.findExclusionReason();
+            if (exclusionReason != null) {
+                // Without heartbeats, the cluster treats this node as down, and assigns it nothing.
+                currentMapVersion = -1;
+                LOGGER.error("Not ready: {}", exclusionReason);
+                LockSupport.parkNanos(WAIT_LOG_INTERVAL.toNanos());
+                continue;
+            }
             startReconcilerIfAllowed();
             currentMapVersion =
                     client.sendHeartbeat(createHeartbeat(client.takeRoomUpdates())) ? cache.getMap().version : -1;

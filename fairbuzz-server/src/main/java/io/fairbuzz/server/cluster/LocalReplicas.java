@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -124,6 +125,16 @@ final class LocalReplicas {
             obsoleteShardIds = retainedShardIds;
             wasRegistered |= isRegistered(cache.getMap());
         }
+    }
+
+    /** See {@link ReplicatedLog#getExclusionReason}. */
+    @Nullable
+    String findExclusionReason() {
+        return logs.values().stream()
+                .map(ReplicatedLog::getExclusionReason)
+                .filter(Objects::nonNull)
+                .findAny()
+                .orElse(null);
     }
 
     NodeInventory readInventory() {

@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,9 @@ final class ReplicaRecovery {
 
     /** Trails the rule's stage until the adopted term is durable. */
     private volatile Stage stage = Stage.COLLECTING;
+
+    /** Set once, while {@link Stage#COLLECTING}, which then never ends. */
+    private volatile @Nullable String exclusionReason;
 
     private long nextWarningMillis = WARNING_INTERVAL_MILLIS;
 
@@ -83,6 +87,11 @@ final class ReplicaRecovery {
 
     Stage getStage() {
         return stage;
+    }
+
+    @Nullable
+    String getExclusionReason() {
+        return exclusionReason;
     }
 
     List<String> getMissingNodes() {
@@ -177,7 +186,7 @@ final class ReplicaRecovery {
 
     private void evaluateRound(List<ReplicaReport> reports, boolean earlierVotesExpired) {
         ReplicaReport local = createReport();
-        if (!adoptResets(local, reports)) {
+        if (exclusionReason != null || !adoptResets(local, reports)) {
             return;
         }
         reports.stream()
@@ -204,13 +213,19 @@ final class ReplicaRecovery {
         }
     }
 
-    /** Returns false, after a fatal error, if joining the history of {@code reports} could overwrite committed entries. */
+    /** Returns false if joining the history of {@code reports} could overwrite committed entries. */
     private boolean adoptResets(ReplicaReport local, List<ReplicaReport> reports) {
         for (ReplicaReport report : reports) {
             if (local.hasEntriesDiscardedBy(report)) {
                 String message = "groupId=" + node.getGroupId() + " was recovered on node " + report.nodeId()
                         + " without this replica, which may hold the only copy of some rulings. Keep this data directory,"
                         + " and start the node with an empty one";
+                if (stage == Stage.COLLECTING) {
+                    LOG.error("{}", message);
+                    exclusionReason = message;
+                    return false;
+                }
+                // The replica already accepts entries.
                 context.onFatalError()
                         .accept(
                                 message,

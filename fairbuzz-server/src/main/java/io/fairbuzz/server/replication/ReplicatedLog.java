@@ -41,6 +41,10 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Whether this replica has yet to catch up since it started. It must serve no read until then. A volatile read. */
     boolean isRecovering();
 
+    /** Returns why this replica will never catch up, because its group was recovered without it, or null. A volatile read. */
+    @Nullable
+    String getExclusionReason();
+
     /** May wait briefly for a lock, so it is not for event loops. */
     ReplicaStatus getStatus();
 

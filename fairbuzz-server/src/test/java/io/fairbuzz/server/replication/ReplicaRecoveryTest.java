@@ -245,12 +245,13 @@ class ReplicaRecoveryTest {
         group.startNode("c", MEMBERS);
         group.declareLost("c", "a", "b");
         group.commitEntry("other ruling");
-        group.expectFatalErrors("may hold the only copy");
         group.startNode("d", List.of("a", "b", "d"));
 
         assertThat(canDeleteReplica("d", "c")).isFalse();
 
-        TestGroup.waitUntil("d refuses the other history", () -> !group.fatalErrors.isEmpty());
+        TestGroup.waitUntil(
+                "d refuses the other history", () -> group.getReplica("d").log().getExclusionReason() != null);
+        assertThat(group.getReplica("d").log().isRecovering()).isTrue();
         assertThat(canDeleteReplica("d", "c")).isFalse();
     }
 
