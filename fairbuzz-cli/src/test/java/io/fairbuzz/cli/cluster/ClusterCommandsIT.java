@@ -35,8 +35,11 @@ class ClusterCommandsIT extends ClusterFixture {
         assertThat(runCommand("drain", "n1"))
                 .as("a drain that leaves 2 machines")
                 .isEqualTo(1);
+        assertDrainWithFixedKeyIsRefused();
 
         cluster.addNodes(1);
+        waitUntilHealthy(4);
+        assertDrainWithFixedKeyIsRefused();
         cancelDrainWithFixedKey();
         assertThat(runCommand("drain", "n1")).isZero();
         assertThat(waitUntilHealthy(3).controlMembers()).containsExactlyInAnyOrder("n2", "n3", "n4");
@@ -55,6 +58,15 @@ class ClusterCommandsIT extends ClusterFixture {
             assertThat(admin.getStatus().nodes())
                     .as("the nodes after the retry of a cancellation that preceded the drain")
                     .anyMatch(node -> node.nodeId().equals("n1") && node.state().startsWith("drain"));
+        }
+    }
+
+    private void assertDrainWithFixedKeyIsRefused() throws Exception {
+        try (HostClient host = new HostClient(getClientOptions("n2"))) {
+            assertThat(host.sendWithRetry("PUT", "/v1/cluster/nodes/n1/drain?idempotency_key=refused", null)
+                            .join()
+                            .status())
+                    .isEqualTo(409);
         }
     }
 

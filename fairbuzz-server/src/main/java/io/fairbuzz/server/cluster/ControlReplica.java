@@ -36,9 +36,15 @@ final class ControlReplica implements ReplicatedStateMachine {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlReplica.class);
     private static final int MAX_PENDING_DRAIN_COUNT = 4096;
     private static final int WRITE_ID_BYTES = 16;
+    /** Marks the write ID of a refused request in the map. */
+    private static final String REFUSAL_SUFFIX = ":refused";
 
     private record PendingDrain(
-            String nodeId, boolean draining, @Nullable String writeId, CompletableFuture<AdminRequest.Reply> reply) {}
+            String nodeId,
+            boolean draining,
+            @Nullable String writeId,
+            AdminRequest.Reply outcome,
+            CompletableFuture<AdminRequest.Reply> reply) {}
 
     private final ClusterConfig config;
     private final MapCache cache;
@@ -119,6 +125,15 @@ final class ControlReplica implements ReplicatedStateMachine {
         if (writeId != null && appliedMap.drainWriteIds.contains(writeId)) {
             return CompletableFuture.completedFuture(AdminRequest.Reply.DONE);
         }
+        String refusalId = writeId + REFUSAL_SUFFIX;
+        if (appliedMap.drainWriteIds.contains(refusalId)
+                || requirePlanner().pendingDrainWriteIds.contains(refusalId)) {
+            return awaitCommit(
+                    nodeId,
+                    draining,
+                    refusalId,
+                    new AdminRequest.Reply(null, null, "an earlier attempt with this idempotency_key was refused"));
+        }
         if (!requirePlanner().pendingDrainWriteIds.contains(writeId)) {
             if (!drainFence.admitWrite(Objects.requireNonNullElse(token, issueFencingToken()), nodeId)) {
                 // A deposed leader does not know whether its successor has admitted another attempt.
@@ -126,13 +141,23 @@ final class ControlReplica implements ReplicatedStateMachine {
             }
             String refusal = requirePlanner().requestDraining(appliedMap, nodeId, draining);
             if (refusal != null) {
-                return CompletableFuture.completedFuture(new AdminRequest.Reply(null, null, refusal));
+                AdminRequest.Reply reply = new AdminRequest.Reply(null, null, refusal);
+                if (writeId == null) {
+                    return CompletableFuture.completedFuture(reply);
+                }
+                requirePlanner().pendingDrainWriteIds.add(refusalId);
+                return awaitCommit(nodeId, draining, refusalId, reply);
             }
             if (writeId != null) {
                 requirePlanner().pendingDrainWriteIds.add(writeId);
             }
         }
-        PendingDrain drain = new PendingDrain(nodeId, draining, writeId, new CompletableFuture<>());
+        return awaitCommit(nodeId, draining, writeId, AdminRequest.Reply.DONE);
+    }
+
+    private CompletableFuture<AdminRequest.Reply> awaitCommit(
+            String nodeId, boolean draining, @Nullable String writeId, AdminRequest.Reply outcome) {
+        PendingDrain drain = new PendingDrain(nodeId, draining, writeId, outcome, new CompletableFuture<>());
         pendingDrains.add(drain);
         return drain.reply.orTimeout(ControlClient.ADMIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -238,7 +263,7 @@ final class ControlReplica implements ReplicatedStateMachine {
             if (drain.writeId != null
                     ? map.drainWriteIds.contains(drain.writeId)
                     : member == null || member.draining() == drain.draining) {
-                drain.reply.complete(AdminRequest.Reply.DONE);
+                drain.reply.complete(drain.outcome);
             }
         }
         pendingDrains.removeIf(drain -> drain.reply.isDone());
