@@ -38,7 +38,7 @@ final class RaftNodeOptions extends NodeOptions {
         setSnapshotUri(directory.getSnapshotDirectory().toString());
         setSnapshotIntervalSecs(0);
         setCatchupMargin(64);
-        // A broken connection ends the request sooner.
+        // A broken connection or an idle follower ends the request sooner.
         setRpcInstallSnapshotTimeout((int) TimeUnit.DAYS.toMillis(1));
         setRaftOptions(createRaftOptions());
         int segmentBytes = Math.clamp(options.snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT, 1, MAX_SEGMENT_BYTES);
