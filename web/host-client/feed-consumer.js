@@ -22,7 +22,7 @@ const FATAL_STATUSES = [400, 401, 403];
  * @property {(partition: string) => Promise<string | null | undefined> | string | null | undefined} [loadCursor] Reads
  *   a partition's saved cursor, if any: before its first page, and after each exception from `handlePage`.
  * @property {Record<string, string> | Map<string, string>} [cursors] Initial cursors by partition, in place of
- *   `loadCursor`. Other partitions are read from their start.
+ *   `loadCursor`. Each is read even if the cluster does not list it. Other partitions are read from their start.
  * @property {AbortSignal} [signal] Stops the consumer.
  * @property {(error: unknown) => void} [onError] Called before each retry. Default: `console.warn`.
  * @property {(partition: string, cursor: string | undefined) => void} [onRestore] Called once for each cursor that a
@@ -83,7 +83,9 @@ class FeedConsumer {
 
   /** @param {AbortSignal} signal */
   async #discoverPartitions(signal) {
-    for (const partition of await this.#host.listFeedPartitions({ signal })) {
+    const listedPartitions = await this.#host.listFeedPartitions({ signal });
+    // A restored cluster does not list a partition that its backup lacks.
+    for (const partition of [...listedPartitions, ...this.#initialCursors.keys()]) {
       if (this.#loopsByPartition.has(partition)) continue;
       const loop = this.#repeatStep((loopSignal) => this.#consumePage(partition, loopSignal));
       this.#loopsByPartition.set(partition, loop);

@@ -121,3 +121,32 @@ test('rejects for a wrong API key and for unusable cursors', async (context) => 
   const cursors = /** @type {any} */ (Promise.resolve({}));
   await assert.rejects(consumeFeed(host, { handlePage() {}, cursors }), /cursors must be/);
 });
+
+for (const [optionName, option, todo] of /** @type {[string, unknown, string | false][]} */ ([
+  ['cursors', { 7: '9' }, false],
+  ['loadCursor', () => '9', 'needs a list of the saved or the lost partitions'],
+])) {
+  test(`with ${optionName}, reports a partition that a restore lost before the start`, { todo }, async (context) => {
+    const node = await startFakeNode(context, ({ path, query }) => {
+      if (path === '/v1/feeds') return { body: { partitions: ['0'] } };
+      return path === '/v1/feeds/7/events' ? createProblem(410, 'not_in_backup') : createPage(query.after);
+    });
+    const controller = new AbortController();
+    /** @type {string[]} */
+    const positions = [];
+
+    await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key' }), {
+      [optionName]: option,
+      signal: controller.signal,
+      onRestore(partition, cursor) {
+        positions.push(`${partition}/${cursor}`);
+        controller.abort();
+      },
+      handlePage(_, page) {
+        if (page.cursor === '200') controller.abort();
+      },
+    });
+
+    assert.deepEqual(positions, ['7/9']);
+  });
+}
