@@ -113,7 +113,7 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(player.frames).doesNotContain("cutoff 1110"));
     }
 
-    private static void expectFailure(ThrowingCallable assertion) {
+    static void expectFailure(ThrowingCallable assertion) {
         assertThatThrownBy(assertion, "the known issue is fixed; call the assertion directly")
                 .isInstanceOf(AssertionError.class);
     }

@@ -1,6 +1,7 @@
 package io.fairbuzz.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.model.ResetEpochs;
 import java.io.IOException;
@@ -168,6 +169,20 @@ class ReplicaRecoveryTest {
         group.startNode("c", MEMBERS);
 
         assertUnavailable("b", "c");
+    }
+
+    /** Expected to fail: without its watermark, a replica cannot tell its current disk from an old one. */
+    @Test
+    void rebootedReplicaServesWhileTheThirdIsDown() throws Exception {
+        group.killNodes("a", "b");
+        Files.delete(WatermarkFile.findPath("b", group.getDirectory("b")));
+        group.startNode("b", MEMBERS);
+        Thread.sleep(7 * ELECTION_TIMEOUT_MILLIS);
+
+        assertThatThrownBy(
+                        () -> assertThat(group.findLeader()).isPresent(),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

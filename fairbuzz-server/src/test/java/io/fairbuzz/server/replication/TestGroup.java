@@ -56,6 +56,9 @@ final class TestGroup implements AutoCloseable {
     /** Takes a Raft request and its receiver's node ID, and returns the response, or null to send the request. */
     volatile BiFunction<String, Message, CompletableFuture<Message>> interceptor;
 
+    /** These nodes cannot open a connection to each other. */
+    volatile Set<String> unlinkedNodeIds = Set.of();
+
     private final Path root;
     private final ReplicationOptions options;
     private final Map<String, InetSocketAddress> addresses = new ConcurrentHashMap<>();
@@ -91,7 +94,11 @@ final class TestGroup implements AutoCloseable {
 
     void startNode(String nodeId, List<String> initialMembers) {
         MeterRegistry meters = new SimpleMeterRegistry();
-        NettyNodeTransport transport = new NettyNodeTransport(AUTHORITY.issue(nodeId), addresses::get, null, meters);
+        NettyNodeTransport transport = new NettyNodeTransport(
+                AUTHORITY.issue(nodeId),
+                peerId -> unlinkedNodeIds.containsAll(List.of(nodeId, peerId)) ? null : addresses.get(peerId),
+                null,
+                meters);
         try {
             ReplicationService service = new RaftReplicationService(
                     interceptRequests(transport),
