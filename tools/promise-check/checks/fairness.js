@@ -114,6 +114,10 @@ export const FAIRNESS_CHECKS = [
     run(model, expect) {
       for (const { detail, at } of model.failures) expect(false, () => `${detail} at ${at} ms`);
       for (const { ruling, name } of model.openedRounds) expect(ruling, () => `${name} has no ruling`);
+      // Other checks expect no ranks in such a ruling.
+      for (const round of model.ruledRounds.filter(({ ruling }) => ruling.close_reason === 'time_limit')) {
+        expect(reachedTimeLimit(round), () => `${round.name}: time_limit came too early, or has a ranking`);
+      }
       return `${model.faults.length} faults`;
     },
   },

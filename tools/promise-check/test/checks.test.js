@@ -234,6 +234,19 @@ test('the time limit explains a lost answer only after 60 s', () => {
   }
 });
 
+test('a time_limit ruling is valid only after 60 s and without a ranking', () => {
+  for (const [durationMs, change, expected] of /** @type {[number, Json, string][]} */ ([
+    [50_000, { ranking: [] }, 'FAIL'],
+    [60_000, {}, 'FAIL'],
+    [60_000, { ranking: [] }, 'PASS'],
+  ])) {
+    const events = createHistory();
+    Object.assign(findRuling(events, 3), { close_reason: 'time_limit', ...change });
+    delayEvents(events, 3900, durationMs);
+    assert.equal(getVerdict(events, 'P5 every_question_is_ruled'), expected);
+  }
+});
+
 test("only a fault between a gateway and its room's primary exempts a frame that falls due during it", () => {
   for (const [action, startAt, expected, primary = 'n2'] of [
     ['peer_partition', 7100, 'FAIL', 'n3'],

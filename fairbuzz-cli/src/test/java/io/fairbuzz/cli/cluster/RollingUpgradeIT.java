@@ -152,9 +152,10 @@ class RollingUpgradeIT {
     private static HostResponse openAllowlistQuestion(HostClient host, int nodeIndex) {
         String path = "/v1/rooms/" + host.createRoom(RoomSettings.DEFAULT).join() + "/questions/1";
         byte[] body = HostJson.encode(QuestionBody.of("?").withAllowedPlayers(List.of("a")));
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         // A shard that is changing its primary says nothing about the allowlist.
         return Stream.generate(() -> host.sendOnce(nodeIndex, "PUT", path, body).join())
-                .dropWhile(HostResponse::isRetryable)
+                .dropWhile(response -> response.isRetryable() && deadlineNanos - System.nanoTime() > 0)
                 .findFirst()
                 .orElseThrow();
     }

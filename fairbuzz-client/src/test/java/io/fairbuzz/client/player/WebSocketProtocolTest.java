@@ -111,6 +111,23 @@ class WebSocketProtocolTest implements Connection.Listener {
     }
 
     @Test
+    void sendsTheLeaveReasonWithCloseCode1000() throws Exception {
+        completeHandshake();
+        client.execute(() -> connection.close(1000));
+        DataInputStream input = new DataInputStream(socket.getInputStream());
+        assertThat(input.read()).isEqualTo(CLOSE_FRAME);
+        byte[] payload = new byte[input.read() & 0x7F];
+        byte[] mask = new byte[4];
+        input.readFully(mask);
+        input.readFully(payload);
+        for (int index = 0; index < payload.length; index++) {
+            payload[index] ^= mask[index % mask.length];
+        }
+        assertThat(payload).containsExactly(0x03, 0xE8, 'l', 'e', 'a', 'v', 'e');
+        writeFrames("880203e8");
+    }
+
+    @Test
     void answersAPingInsideAFragmentedMessage() throws Exception {
         completeHandshake();
         byte[] continuation = "\"type\":\"receipt\",\"question\":1,\"reaction_us\":2}".getBytes(US_ASCII);

@@ -24,8 +24,10 @@ class DisturbanceTest {
         other.silent = true;
         shard.advanceMillis(stallMillis);
 
-        assertWinOn(
-                fastest.frames.contains("close IDLE_TIMEOUT") ? shard.joinPlayer(shard.gatewayA, "fastest") : fastest);
+        // In a silence of many, the close comes after one reconnect allowance.
+        boolean expectsClose = stallMillis > 8200;
+        assertThat(fastest.frames.contains("close IDLE_TIMEOUT")).isEqualTo(expectsClose);
+        assertWinOn(expectsClose ? shard.joinPlayer(shard.gatewayA, "fastest") : fastest);
     }
 
     @Test

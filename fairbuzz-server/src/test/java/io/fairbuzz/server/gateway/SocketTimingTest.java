@@ -42,19 +42,25 @@ class SocketTimingTest extends SocketServerFixture {
         pauseStartMicros.join();
         // Indexed by the question of a pass. The padded ones have question 1.
         long[] sentMicros = new long[playerCount + 2];
+        long[] sendEndMicros = new long[playerCount + 2];
         for (int index = 0; index < playerCount; index++) {
             sentMicros[index + 2] = GatewayEventLoop.getNowMicros();
             clients.get(index).sendMessage(new ClientMessage.Pass(index + 2));
+            sendEndMicros[index + 2] = GatewayEventLoop.getNowMicros();
         }
         sentMicros[1] = GatewayEventLoop.getNowMicros();
         for (int index = 0; index < backlogFrameCount; index++) {
             clients.getFirst().sendBytes(encodeFrame(FINAL_TEXT, createPaddedPass(4000)));
         }
+        sendEndMicros[1] = GatewayEventLoop.getNowMicros();
         pauseEndMicros.complete(GatewayEventLoop.getNowMicros());
 
         assertThat(arrivalCountAtExpiry.get()).isEqualTo(playerCount + backlogFrameCount);
         assertThat(arrivals)
-                .allMatch(arrival -> arrival.earliestMicros() <= (useEpoll ? pauseEndMicros : pauseStartMicros).join()
+                .allMatch(arrival -> arrival.earliestMicros()
+                                <= (useEpoll
+                                        ? sendEndMicros[((ClientMessage.Pass) arrival.message()).question()]
+                                        : pauseStartMicros.join())
                         && arrival.latestMicros()
                                 >= (useEpoll
                                         ? sentMicros[((ClientMessage.Pass) arrival.message()).question()]
