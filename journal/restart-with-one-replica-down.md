@@ -24,5 +24,5 @@ timeouts, so that an ordinary start still hears every member, and with it any `r
 **Cost.** One write to a tmpfs for each log batch, and one descriptor and 4 KiB for each replica. A reboot, a new container
 or a peer before release 0.4.0 gives no proof, and the replica waits as before.
 
-**Tests.** `ReplicaRecoveryTest`: `restartedReplicasServeWhileTheThirdIsDown`, `oldDiskWaitsAlsoAfterASecondRestart`,
+**Tests.** `ReplicaRecoveryTest`: `replicasRestartInTurnWhileTheThirdIsDown`, `oldDiskWaitsAlsoAfterASecondRestart`,
 `replicaThatRanOnAnotherMachineWaitsOnItsFormerOne`; `RecoveryRuleTest`.

@@ -107,7 +107,7 @@ public final class RecoveryRule {
 
     /**
      * The disk holds every vote and acknowledgement up to the end of {@code incarnations}. It is current if a quorum has
-     * seen no other start since, because a start on another disk would have needed a report from one of them.
+     * run throughout and seen no other start since, because a start on another disk would have needed a report from one of them.
      */
     public void setPreviousIncarnations(Collection<Long> incarnations) {
         previousIncarnations = Set.copyOf(incarnations);
@@ -236,8 +236,10 @@ public final class RecoveryRule {
         long confirmationCount = reports.values().stream()
                 .filter(report -> memberSet.contains(report.nodeId()))
                 .filter(report -> report.nodeId().equals(localNodeId)
-                        || previousIncarnations.contains(
-                                report.incarnations().previousByNode().getOrDefault(localNodeId, Incarnations.UNKNOWN)))
+                        || (report.stage() == Stage.RECOVERED
+                                && previousIncarnations.contains(report.incarnations()
+                                        .previousByNode()
+                                        .getOrDefault(localNodeId, Incarnations.UNKNOWN))))
                 .count();
         return memberSet.isEmpty() || confirmationCount > memberSet.size() / 2;
     }

@@ -7,12 +7,10 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -24,6 +22,8 @@ final class ReplicaWatermark implements AutoCloseable {
     private static final int MAX_INCARNATION_COUNT = 16;
     private static final int MAX_PEER_COUNT = 16;
 
+    private record Peer(long previousIncarnation, long latestIncarnation) {}
+
     private final long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     private final WatermarkFile file;
     private final BiConsumer<String, Throwable> onFatalError;
@@ -31,10 +31,8 @@ final class ReplicaWatermark implements AutoCloseable {
     /** The successive starts whose promises, and all earlier ones, the watermark covers. */
     private final List<Long> coveredIncarnations;
 
-    private final SequencedMap<String, WatermarkFile.Peer> peers;
-
-    /** The peers whose entries date from this start. */
-    private final Set<String> contactedNodeIds = new HashSet<>();
+    /** Never stored, because this replica misses the starts of others while it does not run. */
+    private final SequencedMap<String, Peer> peers = new LinkedHashMap<>();
 
     private long term;
     private LogPosition position;
@@ -46,7 +44,6 @@ final class ReplicaWatermark implements AutoCloseable {
         term = previous.term();
         position = previous.position();
         coveredIncarnations = new ArrayList<>(previous.incarnations());
-        peers = new LinkedHashMap<>(previous.peers());
     }
 
     /** Takes the state that the start has loaded, and returns the earlier incarnations whose promises it fulfills. */
@@ -55,7 +52,6 @@ final class ReplicaWatermark implements AutoCloseable {
             term = 0;
             position = LogPosition.EMPTY;
             coveredIncarnations.clear();
-            peers.clear();
         }
         writeContent();
         return List.copyOf(coveredIncarnations);
@@ -96,23 +92,20 @@ final class ReplicaWatermark implements AutoCloseable {
 
     /** A starting replica on {@code nodeId} has asked for a report. */
     synchronized void recordPeerRequest(String nodeId, long peerIncarnation) {
-        contactedNodeIds.add(nodeId);
-        WatermarkFile.Peer known = peers.get(nodeId);
+        Peer known = peers.get(nodeId);
         if (known == null || known.latestIncarnation() != peerIncarnation) {
             peers.putLast(
                     nodeId,
-                    new WatermarkFile.Peer(
-                            known == null ? Incarnations.UNKNOWN : known.latestIncarnation(), peerIncarnation));
+                    new Peer(known == null ? Incarnations.UNKNOWN : known.latestIncarnation(), peerIncarnation));
             if (peers.size() > MAX_PEER_COUNT) {
-                contactedNodeIds.remove(peers.pollFirstEntry().getKey());
+                peers.pollFirstEntry();
             }
-            writeContent();
         }
     }
 
     /** A report may be older than a request that has already arrived, so only the first contact counts. */
     synchronized void recordPeerReport(String nodeId, long peerIncarnation) {
-        if (!contactedNodeIds.contains(nodeId)) {
+        if (!peers.containsKey(nodeId)) {
             recordPeerRequest(nodeId, peerIncarnation);
         }
     }
@@ -133,7 +126,7 @@ final class ReplicaWatermark implements AutoCloseable {
     }
 
     private void writeContent() {
-        writeOrHalt(() -> file.writeContent(new WatermarkFile.Content(term, position, coveredIncarnations, peers)));
+        writeOrHalt(() -> file.writeContent(new WatermarkFile.Content(term, position, coveredIncarnations)));
     }
 
     private void writeOrHalt(IoAction write) {

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +35,11 @@ final class WatermarkFile {
     private static final int HEADER_BYTES = 3 * Long.BYTES;
     private static final Duration MIN_ORPHAN_AGE = Duration.ofMinutes(2);
 
-    record Peer(long previousIncarnation, long latestIncarnation) {}
-
-    record Content(long term, LogPosition position, List<Long> incarnations, Map<String, Peer> peers) {
-        static final Content EMPTY = new Content(0, LogPosition.EMPTY, List.of(), Map.of());
+    record Content(long term, LogPosition position, List<Long> incarnations) {
+        static final Content EMPTY = new Content(0, LogPosition.EMPTY, List.of());
     }
 
-    private record Body(String replicaDirectory, List<Long> incarnations, Map<String, Peer> peers) {}
+    private record Body(String replicaDirectory, List<Long> incarnations) {}
 
     private record OpenFile(Path path, RandomAccessFile output) {}
 
@@ -99,8 +96,7 @@ final class WatermarkFile {
 
     /** A shorter body leaves bytes after its end, which the decoder ignores. */
     void writeContent(Content content) throws IOException {
-        byte[] body =
-                ClusterJson.encodeValue(new Body(replicaDirectory.toString(), content.incarnations(), content.peers()));
+        byte[] body = ClusterJson.encodeValue(new Body(replicaDirectory.toString(), content.incarnations()));
         writeBytes(encodeHeader(content.term(), content.position(), body.length)
                 .put(body)
                 .array());
@@ -142,10 +138,7 @@ final class WatermarkFile {
         return body == null
                 ? Content.EMPTY
                 : new Content(
-                        header.getLong(),
-                        new LogPosition(header.getLong(), header.getLong()),
-                        body.incarnations(),
-                        body.peers());
+                        header.getLong(), new LogPosition(header.getLong(), header.getLong()), body.incarnations());
     }
 
     /** Returns null if the process ended before it had written the body. */

@@ -120,19 +120,31 @@ class ReplicaRecoveryTest {
     }
 
     @Test
-    void restartedReplicasServeWhileTheThirdIsDown() {
+    void replicasRestartInTurnWhileTheThirdIsDown() {
+        group.readEntries("a");
+        group.readEntries("b");
         group.killNodes("c");
         group.commitEntry("ruling");
-        group.killNodes("a", "b");
 
-        group.startNode("b", MEMBERS);
-        group.startNode("c", MEMBERS);
-        assertThat(group.readEntries("c")).containsExactly("question", "ruling");
+        group.killNodes("a");
+        group.startNode("a", MEMBERS);
+        assertThat(group.readEntries("a")).containsExactly("question", "ruling");
 
         group.killNodes("b");
         group.startNode("b", MEMBERS);
         group.commitEntry("next ruling");
         assertThat(group.readEntries("b")).containsExactly("question", "ruling", "next ruling");
+    }
+
+    /** Neither can know whether the other ran elsewhere, or whether the third has continued alone. */
+    @Test
+    void twoRestartedReplicasDoNotConfirmEachOther() throws Exception {
+        group.readEntries("b");
+        group.readEntries("c");
+        group.killNodes("a", "b", "c");
+        group.startNode("b", MEMBERS);
+        group.startNode("c", MEMBERS);
+        assertUnavailable("b", "c");
     }
 
     @Test
