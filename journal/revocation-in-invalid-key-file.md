@@ -8,5 +8,7 @@
 - **Fix:** Content that two reads in a row find is complete. Escapes are decoded, a key moved to the read-only list loses write
   access, and a key that is put back works again. A list of only blank keys is an unset template variable, not a deletion.
   `status` and the log name the refused keys by position.
+- **Follow-up:** a model tester of this fix found that a file cut off inside a last `api_keys` list revoked every key. A list that
+  does not end in the text now revokes nothing.
 - **Test:** `ClientSecurityTest`, the two tests of invalid files.
 - **Cost:** The files are read every second instead of every 2 s.

@@ -137,17 +137,33 @@ test('waits for late answers before it closes a room', OPTIONS, async (context) 
   const host = createHost();
   const { room_id: roomId } = await host.createRoom({ name: 'late', idempotency_key: 'late:0' });
   const [{ token }] = await host.createTokens(roomId, ['silent']);
-  // Unlike the SDK, this player sends no pass.
+  // Unlike the SDK, this player sends no pass, and its faster answer arrives after the ruling.
   const socket = new WebSocket(`${cluster.nodes[0].http_url.replace('http', 'ws')}/v1/play`);
   context.after(() => socket.close());
   socket.onopen = () => socket.send(JSON.stringify({ type: 'join', token, session_id: crypto.randomUUID() }));
+  socket.onmessage = async ({ data }) => {
+    const { type, question, stamp } = JSON.parse(data);
+    if (type !== 'prompt') return;
+    await host.waitForRuling(roomId, question);
+    await sleep(500);
+    socket.send(JSON.stringify({ type: 'answer', question, stamp, reaction_us: 200_000 }));
+  };
   await once(socket, 'message');
-  const exit = backend.approveUntilExit(backend.startShow('late', plan, ['ana']));
-  while (!(await host.getRoom(roomId)).last_question) await sleep(50);
-  assert.notEqual((await host.waitForRuling(roomId, 1)).close_reason, 'all_responded');
-  await sleep(5000);
-  assert.ok(!(await host.getRoom(roomId)).closed);
-  await exit;
+  const child = backend.startShow('late', plan, ['ana']);
+  const isHeld = () =>
+    listPendingReviews(backend.stateDirectory).some(({ concerns }) => concerns.includes('late_winner:silent'));
+  while (child.exitCode === null && !isHeld()) {
+    // Other concerns, such as an unverified win, must not be what keeps the room open.
+    for (const { review_id, concerns } of listPendingReviews(backend.stateDirectory))
+      if (!concerns.includes('late_winner:silent'))
+        new ReviewQueue(backend.stateDirectory).saveDecision(review_id, 'approve');
+    await sleep(20, undefined, { signal: context.signal });
+  }
+  assert.ok(isHeld());
+  assert.deepEqual(backend.listPaidPlayers(), []);
+  assert.equal((await host.waitForRuling(roomId, 1)).winner, 'ana');
+  await backend.approveUntilExit(child);
+  assert.deepEqual(backend.listPaidPlayers(), ['ana']);
 });
 
 test('does not replay a paid room on a cluster that has lost it', OPTIONS, async (context) => {

@@ -38,6 +38,10 @@ final class KeyRevocations {
     }
 
     private static void addMissingKeys(Map<String, String> result, String field, List<String> keys, String text) {
+        int listStart = text.indexOf('"' + field + '"');
+        if (!text.contains("}") && (listStart < 0 || text.indexOf(']', listStart) < 0)) {
+            return; // The file was cut off before the end of this list.
+        }
         for (int index = 0; index < keys.size(); index++) {
             if (!text.contains(keys.get(index))) {
                 result.put(field + "[" + index + "]", keys.get(index));

@@ -237,6 +237,7 @@ class ClientSecurityTest {
         for (String text : List.of(
                 validText + ",",
                 validText.replace(apiKey, "\\u%04x".formatted((int) apiKey.charAt(0)) + apiKey.substring(1)) + ",",
+                "{\"stamp_key\":\"" + keys.stampKey() + "\",\"api_keys\":[\"" + apiKey.substring(0, 9),
                 validText.replace(apiKey, ""))) {
             reloadKeys(text);
             assertThat(security.getAccess(apiKey)).as(text).isEqualTo(Access.WRITE);
