@@ -33,7 +33,8 @@ class StoredFormatIT {
         return List.of(
                 new StoredFixture("release-0.1.0"),
                 new StoredFixture("release-0.2.0"),
-                new StoredFixture("release-0.3.0"));
+                new StoredFixture("release-0.3.0"),
+                new StoredFixture("release-0.4.0"));
     }
 
     @Test
