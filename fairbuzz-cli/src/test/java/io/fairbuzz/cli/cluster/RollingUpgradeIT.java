@@ -35,7 +35,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(480)
 @EnabledIfEnvironmentVariable(named = "FAIRBUZZ_PREVIOUS_BIN", matches = ".+")
 class RollingUpgradeIT {
-    private static final int ROUND_COUNT = 40;
+    /** The load must outlast the upgrade, which takes about 190 s with the starts of all processes on a busy machine. */
+    private static final int ROUND_COUNT = 65;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final Duration UPGRADED_LOAD_DURATION = Duration.ofSeconds(30);
     private static final String ORDINARY_WORKLOAD = """
