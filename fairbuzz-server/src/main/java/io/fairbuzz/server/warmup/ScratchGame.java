@@ -38,7 +38,11 @@ final class ScratchGame implements AutoCloseable {
 
     void seatPlayers() throws IOException, MalformedMessageException {
         for (Member member : cluster.getMembers()) {
-            hosts.add(new ScratchConnection(member));
+            ScratchConnection host = new ScratchConnection(member);
+            hosts.add(host);
+            // The port closes a connection without a request after 10 s, and seating can take longer.
+            sendRequest(host, "GET", "/openapi.yaml", "");
+            host.readResponse();
         }
         List<PlayerGrant> grants = new ArrayList<>();
         for (int index = 0; index < ROOM_COUNT; index++) {

@@ -10,9 +10,7 @@ import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -85,14 +83,15 @@ class QuorumSafetyTest {
     void electionOutlastsSlowVotes(@TempDir Path directory) {
         ReplicationOptions options = new ReplicationOptions(250, 1 << 20, 32 << 20);
         try (TestGroup group = new TestGroup(directory, options)) {
-            Map<Long, String> candidatesByTerm = new ConcurrentHashMap<>();
+            // The voters never see these votes, so unlike real ones they would go on to depose each winner.
             group.interceptor = (_, request) -> {
-                if (!(request instanceof RequestVoteRequest vote) || vote.getPreVote()) {
+                if (!(request instanceof RequestVoteRequest vote)) {
                     return null;
                 }
-                boolean granted = candidatesByTerm
-                        .computeIfAbsent(vote.getTerm(), _ -> vote.getServerId())
-                        .equals(vote.getServerId());
+                boolean granted = vote.getServerId().startsWith("a:");
+                if (vote.getPreVote()) {
+                    return granted ? null : new CompletableFuture<>();
+                }
                 return new CompletableFuture<Message>()
                         .completeOnTimeout(
                                 RequestVoteResponse.newBuilder()
