@@ -17,12 +17,11 @@ The token is read first, and both limits apply to every join. At a limit, a play
 studio's own screen outlasts a flood. Without a spectator, the player uses a reserve. The gateway cannot tell who has a seat, so
 while the reserve is in use it reports `overloaded`, and the primary refuses new seats. A closing connection holds no slot.
 
-A node that is full of players reports overload throughout, which stops the reconnect allowance. A spectator's refusal no
+A node whose reserve is exhausted reports overload throughout, which stops the reconnect allowance. A spectator's refusal no
 longer does, because one viewer could otherwise hold every question to its time limit.
 
 Tests: `ConnectionAdmissionTest`, `SeatBudgetTest`.
 
 ## Cost
 
-Hosts and players together are protected up to 97% of the connections instead of 98%. While the primary's node is full of players, a
-question waits for a disconnected player up to its time limit.
+Hosts and players together are protected up to 97% of the connections instead of 98%.

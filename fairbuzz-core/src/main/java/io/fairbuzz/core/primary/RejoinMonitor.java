@@ -13,9 +13,6 @@ final class RejoinMonitor {
     private static final int MIN_MISSING_COUNT = 2;
     private static final int PLAYERS_PER_USUAL_DEPARTURE = 10;
 
-    /** Leaves time for a join before the wall-time limit, so that a question keeps its winner if the players have gone after all. */
-    private static final long MAX_BLOCKED_MICROS = 40_000_000;
-
     private final Set<Player> missingPlayers = new HashSet<>();
     private long faultAt = Long.MIN_VALUE / 2;
     /** The joins on new connections since {@link #faultAt}. */
@@ -44,7 +41,8 @@ final class RejoinMonitor {
 
     void checkJoins(int presentPlayerCount, long now) {
         int minCount = MIN_MISSING_COUNT + presentPlayerCount / PLAYERS_PER_USUAL_DEPARTURE;
-        if (now - faultAt < MAX_BLOCKED_MICROS && missingPlayers.size() >= Math.max(minCount, joinCount + 1)) {
+        if (now - faultAt < Timeouts.MAX_PRESUMED_FAULT_MICROS
+                && missingPlayers.size() >= Math.max(minCount, joinCount + 1)) {
             blockedAt = now;
         }
     }

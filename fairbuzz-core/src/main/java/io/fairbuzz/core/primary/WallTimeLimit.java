@@ -2,6 +2,7 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
@@ -28,10 +29,12 @@ final class WallTimeLimit {
     private final long markIntervalMicros;
     private final long openedAt;
     private final long limitAt;
+    private final long marginMicros;
     private long nextMarkAt;
 
     WallTimeLimit(
-            Roster roster,
+            String roomId,
+            RoomSettings settings,
             Question question,
             QuestionAge age,
             CommitPipeline pipeline,
@@ -39,9 +42,9 @@ final class WallTimeLimit {
             ServiceClock clock) {
         long serviceTime = clock.getServiceTime();
         long limitMicros = question.getSettings().answerWindowMicros()
-                + roster.settings.maxLinkDelayMicros()
+                + settings.maxLinkDelayMicros()
                 + Timeouts.WALL_TIME_LIMIT_MICROS;
-        this.roomId = roster.roomId;
+        this.roomId = roomId;
         this.question = question.getNumber();
         this.pipeline = pipeline;
         this.environment = environment;
@@ -49,11 +52,20 @@ final class WallTimeLimit {
         this.markIntervalMicros = age.inherited() ? INHERITED_MARK_INTERVAL_MICROS : MARK_INTERVAL_MICROS;
         this.openedAt = serviceTime - age.servedMicros();
         this.limitAt = Math.max(openedAt + limitMicros, serviceTime + MIN_REMAINING_MICROS);
+        this.marginMicros = Timeouts.REJOIN_MICROS
+                + Timeouts.RECONNECT_ALLOWANCE_MICROS
+                + Timeouts.MAX_BACKOFF_MICROS
+                + 2 * Timeouts.getReconnectExtensionMicros(settings.minAllowanceMicros());
         this.nextMarkAt = serviceTime + markIntervalMicros;
     }
 
     boolean isReached() {
         return clock.getServiceTime() >= limitAt;
+    }
+
+    /** Returns whether one join, followed by the reconnect wait of a failover, could reach the limit. */
+    boolean isWithinMargin() {
+        return clock.getServiceTime() >= limitAt - marginMicros;
     }
 
     /** Logs the served time if that is due. Returns the microseconds until the next record or the limit. */

@@ -87,6 +87,42 @@ class BlockedJoinTest {
         assertThat(other.ruling).isNotNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void primaryAtItsConnectionLimitStopsTheWaitOnlyIfNoOtherNodeAcceptsJoins(boolean otherNodeAccepts) {
+        shard.joinSpectators(shard.gatewayA, 1);
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        shard.gatewayB.silenceMonitor.setConnectionLimitCondition(() -> true);
+        for (int elapsedMillis = 0; elapsedMillis < 10_000; elapsedMillis += 100) {
+            shard.gatewayB.reportDelayedJoins();
+            if (!otherNodeAccepts) {
+                shard.gatewayA.reportDelayedJoins();
+            }
+            shard.advanceMillis(100);
+        }
+
+        assertThat(other.frames).endsWith(otherNodeAccepts ? "ruling 1 winner=other RANKED" : "receipt 300");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15_000, 30_000, 44_000})
+    void secondFailoverDoesNotExtendTheWaitForMissingPlayersToTheWallTimeLimit(int intervalMillis) {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        shard.advanceMillis(1000);
+        fastest.session.onPlannedClose(false);
+        neighbor.session.onPlannedClose(false);
+        shard.advanceMillis(1000);
+        shard.failOver();
+        openQuestionAndAnswer();
+        shard.advanceMillis(intervalMillis - 5500);
+        assertThat(other.ruling).isNull();
+        shard.failOver();
+        shard.advanceMillis(50_000);
+
+        assertThat(other.ruling.summary().winner()).isEqualTo("other");
+    }
+
     @Test
     void waitStopsWhileEveryNodeDrains() {
         shard.joinSpectators(shard.gatewayA, 1);

@@ -49,6 +49,19 @@ class CloseCauseTest {
     }
 
     @Test
+    void goingAwayOfEveryPageLeavesAWinner() {
+        openQuestionAndAnswer();
+        fastest.session.onGoingAway();
+        other.session.onGoingAway();
+        shard.advanceMillis(40_000);
+        assertThat(shard.getJudgedRuling(1)).isNull();
+        shard.advanceMillis(1000);
+
+        assertThat(shard.getJudgedRuling(1)).isNotNull();
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
+    }
+
+    @Test
     void closeAfterAMoveWithoutANewerConnectionGetsTheReconnectAllowance() {
         fastest.session.onPlannedClose(true);
         openQuestionAndAnswer();

@@ -113,6 +113,85 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(player.frames).doesNotContain("cutoff 1110"));
     }
 
+    /** No node sees the delayed connection, and one missing player may have gone. */
+    @Test
+    void onlyMissingPlayerOfAFailedNodeIsAwaitedWhileAProxyDelaysTheJoin() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(15_000);
+
+        expectFailure(() -> assertThat(slower.ruling).isNull());
+    }
+
+    /** No node sees the delayed connections. */
+    @Test
+    void playerIsAwaitedWhileAProxyDelaysJoinsWithoutANodeFault() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        shard.advanceMillis(12_000);
+
+        expectFailure(() -> assertThat(slower.ruling).isNull());
+    }
+
+    /** The server observes the same as if the missing players had gone. */
+    @Test
+    void playersOfAFailedNodeAreAwaitedWhileAProxyDelaysJoinsForFiftySeconds() {
+        shard.joinPlayer(shard.gatewayA, "neighbor");
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(50_000);
+
+        expectFailure(() -> assertThat(slower.ruling).isNull());
+    }
+
+    /** Clients could cause the same resets, so they stop no wait while another connection of the shard lasts. */
+    @Test
+    void playerIsAwaitedDuringRepeatedResetsOfTheirOnlyEndpoint() {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        for (int resetCount = 0; resetCount < 12; resetCount++) {
+            neighbor.session.onClosed(false);
+            neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+            shard.advanceMillis(2000);
+        }
+
+        expectFailure(() -> assertThat(slower.ruling).isNull());
+    }
+
+    /** Older clients leave with the same frame. */
+    @Test
+    void normalCloseOfOneConnectionByAProxyKeepsTheSeat() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onNormalClose();
+        shard.advanceMillis(1000);
+
+        expectFailure(() -> assertThat(slower.ruling).isNull());
+    }
+
+    /** The server observes the same as after the crash of a proxy. */
+    @Test
+    void questionHasAWinnerAfterEveryClientOfTheShardExitsWithoutACloseFrame() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        slower.session.onClosed(false);
+        shard.advanceMillis(64_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
+    private TestConnection openQuestionWithSlowerAnswer() {
+        TestConnection slower = shard.joinPlayer(shard.gatewayB, "slower");
+        shard.advanceMillis(5000);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        slower.sendAnswer(300);
+        shard.advanceMillis(100);
+        assertThat(slower.frames).endsWith("receipt 300");
+        return slower;
+    }
+
     static void expectFailure(ThrowingCallable assertion) {
         assertThatThrownBy(assertion, "the known issue is fixed; call the assertion directly")
                 .isInstanceOf(AssertionError.class);

@@ -43,6 +43,7 @@ public final class ClientPort implements AutoCloseable {
                     drivers.add(driver);
                     return driver;
                 });
+        silenceMonitor.setConnectionLimitCondition(server::isFullOfPlayers);
         FunctionTimer.builder(
                         "fairbuzz.gateway.pauses",
                         drivers,
@@ -73,9 +74,9 @@ public final class ClientPort implements AutoCloseable {
         return server.getPlayerConnectionCount();
     }
 
-    /** Returns the condition under which this node's primaries count the reconnect allowance. */
+    /** Returns whether a player without a seat could join promptly. */
     public boolean isAcceptingJoins() {
-        return silenceMonitor.isAcceptingJoins(GatewayEventLoop.getNowMicros());
+        return !server.isFullOfPlayers() && silenceMonitor.isAcceptingJoins(GatewayEventLoop.getNowMicros());
     }
 
     /** While {@code draining}, players are moved to other nodes, and joins are refused with close code 4002. */

@@ -52,6 +52,7 @@ final class ConnectionAdmission {
     private volatile int freeSlotCount;
 
     private volatile boolean fullOfPlayers;
+    private volatile boolean reserveExhausted;
 
     ConnectionAdmission(
             int maxConnectionCount, MemoryLimits limits, PendingHandshakes handshakes, MeterRegistry meterRegistry) {
@@ -123,11 +124,10 @@ final class ConnectionAdmission {
 
     /** Returns whether a player with a seat could join, and otherwise records the refusal. */
     synchronized boolean checkPlayerCapacity(GatewayEventLoop loop) {
-        boolean hasCapacity = !spectators.isEmpty() || getProtectedCount() < maxProtectedCountWithReserve;
-        if (!hasCapacity) {
+        if (reserveExhausted) {
             recordRejection(loop);
         }
-        return hasCapacity;
+        return !reserveExhausted;
     }
 
     /**
@@ -174,6 +174,11 @@ final class ConnectionAdmission {
         return fullOfPlayers;
     }
 
+    /** Returns whether even a player with a seat would be refused. */
+    boolean isReserveExhausted() {
+        return reserveExhausted;
+    }
+
     boolean isReserveInUse() {
         return freeSlotCount < 0;
     }
@@ -198,6 +203,7 @@ final class ConnectionAdmission {
         freeSlotCount =
                 Math.min(maxPlayerCount - players.size() - spectators.size(), maxProtectedCount - getProtectedCount());
         fullOfPlayers = freeSlotCount <= 0 && spectators.isEmpty();
+        reserveExhausted = getProtectedCount() >= maxProtectedCountWithReserve && spectators.isEmpty();
     }
 
     private synchronized void removeHost(Channel channel) {

@@ -122,6 +122,10 @@ final class SocketServer implements AutoCloseable {
         return (InetSocketAddress) serverChannel.localAddress();
     }
 
+    boolean isFullOfPlayers() {
+        return admission.isFullOfPlayers();
+    }
+
     int getPlayerConnectionCount() {
         return admission.getPlayerCount();
     }

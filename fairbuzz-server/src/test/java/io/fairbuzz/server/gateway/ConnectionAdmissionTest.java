@@ -37,15 +37,15 @@ class ConnectionAdmissionTest extends SocketServerFixture {
     }
 
     @Test
-    void portFullOfPlayersIsOverloadedWithoutARefusalAndHasAReserve() throws Exception {
+    void portFullOfPlayersIsOverloadedOnlyOnceItsReserveIsExhausted() throws Exception {
         completeJoins(JOIN, 95);
-        assertThat(loop.submit(() -> loop.isOverloaded(GatewayEventLoop.getNowMicros()))
-                        .get())
-                .isTrue();
+        assertThat(isOverloaded()).isFalse();
+        assertThat(loop.getAdmission().isFullOfPlayers()).isTrue();
         assertThat(loop.getAdmission().isReserveInUse()).isFalse();
 
         completeJoins(JOIN, 3);
 
+        assertThat(isOverloaded()).isTrue();
         assertThat(loop.getAdmission().isReserveInUse()).isTrue();
         assertRefused(JOIN);
     }
@@ -74,6 +74,11 @@ class ConnectionAdmissionTest extends SocketServerFixture {
             assertThat(connectClient().sendRequest("/healthz", "")).startsWith("HTTP/1.1 204");
         }
         assertThat(clients.getFirst().sendRequest("/v1/feeds", "")).startsWith("HTTP/1.1 204");
+    }
+
+    private boolean isOverloaded() throws Exception {
+        return loop.submit(() -> loop.isOverloaded(GatewayEventLoop.getNowMicros()))
+                .get();
     }
 
     /** Returns the last connection. */
