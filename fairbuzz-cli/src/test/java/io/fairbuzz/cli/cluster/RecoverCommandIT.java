@@ -59,7 +59,7 @@ class RecoverCommandIT extends ClusterFixture {
             assertThat(playEmptyQuestion(host).roomId()).isNotEqualTo(expectedRuling.roomId());
             String nextTarget = "/v1/rooms/" + expectedRuling.roomId() + "/questions/2/ruling";
             assertThat(host.sendOnce(0, "GET", nextTarget, null).join().status())
-                    .isEqualTo(lostNodes.equals("n1") ? 404 : 503);
+                    .isEqualTo(503);
 
             cluster.addNodes(1);
             waitForStatus(

@@ -64,11 +64,8 @@ public record RecoveryPlan(
                     + ", which must run a replica and be in --peers, or be declared lost");
         }
 
-        List<String> lostDisks = new ArrayList<>(lostNodes);
-        lostDisks.addAll(listNodes(reports, ReplicaReport::wiped));
         HistoryReset reset = null;
-        // Half of the members are no quorum, but they share a member with every quorum.
-        if (memberSets.stream().anyMatch(memberSet -> 2 * countMembers(memberSet, lostDisks) > memberSet.size())) {
+        if (memberSets.stream().anyMatch(memberSet -> mayHaveLostEntries(memberSet, reports, lostNodes, hasLeader))) {
             long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
             reset = new HistoryReset(best.lastLogPosition(), maxTerm + ResetEpochs.LENGTH);
         }
@@ -88,8 +85,25 @@ public record RecoveryPlan(
         }
         String description = reset == null
                 ? "continues without waiting for " + lostNodes
-                : "had lost a majority of its disks; it continues from the log of " + best.nodeId();
+                : "had lost a majority of its disks, or cannot prove them current; it continues from the log of "
+                        + best.nodeId();
         return new RecoveryPlan(true, description, survivorList, List.of(), reset);
+    }
+
+    /** Returns whether a quorum of {@code memberSet} may have committed an entry that no reported log holds. */
+    private static boolean mayHaveLostEntries(
+            List<String> memberSet, List<ReplicaReport> reports, List<String> lostNodes, boolean hasLeader) {
+        List<String> untrustedNodes = new ArrayList<>(lostNodes);
+        untrustedNodes.addAll(listNodes(reports, ReplicaReport::wiped));
+        if (countMembers(memberSet, lostNodes) > 0) {
+            // A recovering replica may have an old disk, and the lost member's log can no longer show that.
+            untrustedNodes.addAll(listNodes(
+                    reports,
+                    report ->
+                            report.stage() == Stage.COLLECTING || (report.stage() == Stage.CATCHING_UP && !hasLeader)));
+        }
+        // Half of the members are no quorum, but they share a member with every quorum.
+        return 2 * countMembers(memberSet, untrustedNodes) > memberSet.size();
     }
 
     private static @Nullable String findConflict(List<ReplicaReport> reports, List<String> lostNodes) {

@@ -95,7 +95,7 @@ public record RecoveryOverride(
             if (groupId == null && !plans.containsKey(id) && 2 * survivors.size() <= replicas.size()) {
                 outcomes.add(new Outcome(
                         id,
-                        feasible,
+                        false,
                         survivors.isEmpty()
                                 ? "NOT recovered, because all its replicas " + replicas
                                         + " are lost. Start those nodes with empty disks and repeat the command, or restore a backup"

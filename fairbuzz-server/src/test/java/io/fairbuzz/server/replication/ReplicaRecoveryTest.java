@@ -3,13 +3,18 @@ package io.fairbuzz.server.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import io.fairbuzz.core.model.ResetEpochs;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -205,9 +210,71 @@ class ReplicaRecoveryTest {
         assertUnavailable("b");
 
         assertThat(group.declareLost("b", "c")).containsExactly("test: unchanged, because node c is running");
-        assertThat(group.declareLost("b", "a")).containsExactly("test: continues without waiting for [a]");
+        assertThat(group.recoverGroup(List.of("b", "c"), "a"))
+                .singleElement()
+                .asString()
+                .contains("cannot prove them current");
 
         assertThat(group.readEntries("b")).containsExactly("question");
+    }
+
+    @Test
+    void overrideWithALostAndAnOldDiskStartsAnEpoch() throws Exception {
+        saveDiskCopy("b", "old");
+        group.killNodes("c");
+        group.commitEntry("ruling");
+        group.killNodes("a", "b");
+        group.replaceDirectory("b", "old");
+        group.startNode("b", MEMBERS);
+        group.startNode("c", MEMBERS);
+
+        group.recoverGroup(List.of("b", "c"), "a");
+
+        assertThat(group.readEntries("b")).containsExactly("question");
+        assertThat(group.waitForLeader().log().getLeaderTerm()).isGreaterThanOrEqualTo(ResetEpochs.LENGTH);
+    }
+
+    /** Expected to fail: the lost majority may have replaced the entry, but it is applied like a committed one. */
+    @Test
+    void overrideDoesNotApplyAnUncommittedEntry() {
+        String survivor = appendUnreplicatedEntry("unpublished:");
+        String[] lostNodes =
+                MEMBERS.stream().filter(nodeId -> !nodeId.equals(survivor)).toArray(String[]::new);
+        group.killNodes(lostNodes);
+        TestGroup.waitUntil(
+                "the leader steps down", () -> group.getReplica(survivor).log().getLeader() == null);
+
+        group.declareLost(survivor, lostNodes);
+
+        List<String> entries = group.readEntries(survivor);
+        assertThatThrownBy(
+                        () -> assertThat(entries).doesNotContain("unpublished:" + survivor),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** Appends {@code prefix} plus the leader's ID, drops all Raft requests from that entry on, and returns the ID. */
+    private String appendUnreplicatedEntry(String prefix) {
+        CompletableFuture<String> sender = new CompletableFuture<>();
+        group.interceptor = (_, message) -> {
+            if (message instanceof AppendEntriesRequest request) {
+                MEMBERS.stream()
+                        .filter(nodeId -> request.getData().toStringUtf8().contains(prefix + nodeId))
+                        .forEach(sender::complete);
+            }
+            return sender.isDone() ? new CompletableFuture<>() : null;
+        };
+        Set<Long> attemptedTerms = new HashSet<>(Set.of(0L));
+        TestGroup.waitUntil("a leader sends the entry", () -> {
+            group.findLeader().ifPresent(leader -> {
+                long term = leader.stateMachine().leaderTerm;
+                if (attemptedTerms.add(term)) {
+                    leader.log().append(term, (prefix + leader.getNodeId()).getBytes(StandardCharsets.UTF_8));
+                }
+            });
+            return sender.isDone();
+        });
+        return sender.join();
     }
 
     @Test
@@ -292,10 +359,16 @@ class ReplicaRecoveryTest {
                 .service()
                 .setInventorySource(() -> new NodeInventory(false, 1, Map.of("other", List.of("a", "b"))));
 
-        assertThat(group.recoverGroup(List.of("c", "d"), "a", "b"))
+        assertThat(group.applyOverride(List.of("c", "d"), "a", "b"))
                 .satisfiesExactly(
-                        outcome -> assertThat(outcome).isEqualTo("test: had lost its quorum; its members are now [c]"),
-                        outcome -> assertThat(outcome).startsWith("other: NOT recovered"));
+                        outcome -> assertThat(outcome)
+                                .isEqualTo(new RecoveryOverride.Outcome(
+                                        "test", true, "had lost its quorum; its members are now [c]")),
+                        outcome -> {
+                            assertThat(outcome.groupId()).isEqualTo("other");
+                            assertThat(outcome.description()).startsWith("NOT recovered");
+                            assertThat(outcome.succeeded()).isFalse();
+                        });
     }
 
     @Test

@@ -192,14 +192,17 @@ final class TestGroup implements AutoCloseable {
     }
 
     List<String> recoverGroup(List<String> peers, String... lostNodes) {
+        return applyOverride(peers, lostNodes).stream()
+                .map(outcome -> outcome.groupId() + ": " + outcome.description())
+                .toList();
+    }
+
+    List<RecoveryOverride.Outcome> applyOverride(List<String> peers, String... lostNodes) {
         try {
             return new RecoveryOverride(List.of(lostNodes), null)
-                            .recoverGroups(
-                                    getReplica(peers.getFirst()).transport,
-                                    peers.stream().map(addresses::get).toList())
-                            .stream()
-                            .map(outcome -> outcome.groupId() + ": " + outcome.description())
-                            .toList();
+                    .recoverGroups(
+                            getReplica(peers.getFirst()).transport,
+                            peers.stream().map(addresses::get).toList());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
