@@ -45,6 +45,8 @@ function joinPlayer(context, { token }) {
 /** One state directory, which several runs of the backend share. */
 class Backend {
   stateDirectory = mkdtempSync(join(workDirectory, 'state-'));
+  /** @type {string[]} The invited players that the test joins itself. */
+  manualPlayerIds = [];
 
   /** @param {TestContext} context */
   constructor(context) {
@@ -63,7 +65,8 @@ class Backend {
     const child = spawn(process.execPath, args, { cwd, stdio: ['ignore', 'pipe', 'inherit'] });
     this.context.after(() => child.kill('SIGKILL'));
     createInterface(child.stdout).on('line', (line) => {
-      const { join_url } = JSON.parse(line);
+      const { player_id, join_url } = JSON.parse(line);
+      if (this.manualPlayerIds.includes(player_id)) return;
       joinPlayer(this.context, { token: join_url.split('#token=')[1] });
     });
     return child;
@@ -137,19 +140,29 @@ test('waits for late answers before it closes a room', OPTIONS, async (context) 
   const host = createHost();
   const { room_id: roomId } = await host.createRoom({ name: 'late', idempotency_key: 'late:0' });
   const [{ token }] = await host.createTokens(roomId, ['silent']);
+  const joinFrame = JSON.stringify({ type: 'join', token, session_id: crypto.randomUUID() });
+  const openConnection = async () => {
+    const connection = new WebSocket(`${cluster.nodes[0].http_url.replace('http', 'ws')}/v1/play`);
+    context.after(() => connection.close());
+    connection.onopen = () => connection.send(joinFrame);
+    await once(connection, 'message');
+    return connection;
+  };
+  /** @type {string | null} */
+  let winner = null;
   // Unlike the SDK, this player sends no pass, and its faster answer arrives after the ruling.
-  const socket = new WebSocket(`${cluster.nodes[0].http_url.replace('http', 'ws')}/v1/play`);
-  context.after(() => socket.close());
-  socket.onopen = () => socket.send(JSON.stringify({ type: 'join', token, session_id: crypto.randomUUID() }));
-  socket.onmessage = async ({ data }) => {
+  (await openConnection()).onmessage = async ({ data }) => {
     const { type, question, stamp } = JSON.parse(data);
     if (type !== 'prompt') return;
-    await host.waitForRuling(roomId, question);
-    await sleep(500);
-    socket.send(JSON.stringify({ type: 'answer', question, stamp, reaction_us: 200_000 }));
+    ({ winner } = await host.waitForRuling(roomId, question));
+    // The backend polls every 1000 ms, so a review of another concern alone could outlast a shorter delay.
+    await sleep(3000);
+    // The first connection answers control pings, which would disprove reaction_us there.
+    (await openConnection()).send(JSON.stringify({ type: 'answer', question, stamp, reaction_us: 200_000 }));
   };
-  await once(socket, 'message');
-  const child = backend.startShow('late', plan, ['ana']);
+  // The backend opens the question once player_count reaches the number of invited players.
+  backend.manualPlayerIds = ['silent'];
+  const child = backend.startShow('late', plan, ['ana', 'silent']);
   const isHeld = () =>
     listPendingReviews(backend.stateDirectory).some(({ concerns }) => concerns.includes('late_winner:silent'));
   while (child.exitCode === null && !isHeld()) {
@@ -159,9 +172,9 @@ test('waits for late answers before it closes a room', OPTIONS, async (context) 
         new ReviewQueue(backend.stateDirectory).saveDecision(review_id, 'approve');
     await sleep(20, undefined, { signal: context.signal });
   }
+  assert.equal(winner, 'ana');
   assert.ok(isHeld());
   assert.deepEqual(backend.listPaidPlayers(), []);
-  assert.equal((await host.waitForRuling(roomId, 1)).winner, 'ana');
   await backend.approveUntilExit(child);
   assert.deepEqual(backend.listPaidPlayers(), ['ana']);
 });
