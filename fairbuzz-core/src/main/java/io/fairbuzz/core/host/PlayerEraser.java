@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.archive.PlayerErasure;
 import io.fairbuzz.core.archive.PlayerErasureStore;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Room;
@@ -30,6 +31,8 @@ final class PlayerEraser {
     private static final int MAX_STEPS_PER_INTERVAL = 64;
 
     private static final long INTERVAL_MICROS = 1_000_000;
+
+    private static final HostReply UNFINISHED = new HostReply.Failure(HostReply.Reason.UNAVAILABLE);
 
     private final ShardState state;
     private final PlayerErasureStore erasures;
@@ -131,15 +134,22 @@ final class PlayerEraser {
         }
         // A late answer that has arrived is proposed by an earlier callback, and so precedes the first step.
         primary.removePlayer(request.roomId(), request.playerId(), false);
+        // Only this step is fenced, so a stale pass restarts now. Release 0.3.0 cannot restart one: its caller must
+        // retry.
+        boolean isStale = erasures.findErasure(request.roomId(), request.playerId()) != null
+                && !currentErasures.contains(request);
+        boolean needsRetry = isStale && primary.getProtocolVersion() < NodeProtocol.VERSION_4;
+        if (isStale && !needsRetry) {
+            primary.commitRecord(new LogRecord.RestartPlayerErasure(request.roomId(), request.playerId()), _ -> {});
+        }
         LogRecord start = new LogRecord.StartPlayerErasure(request.roomId(), request.playerId());
-        // A request that joins an unfinished erasure needs a pass of its own, which its retry must not skip.
-        boolean startsPass = erasures.findErasure(request.roomId(), request.playerId()) == null;
-        primary.commitRecord(LogRecord.IdentifiedWrite.wrapRecord(startsPass ? writeId : null, start), _ -> {
+        primary.commitRecord(LogRecord.IdentifiedWrite.wrapRecord(writeId, start), _ -> {
             PlayerErasure erasure = erasures.findErasure(request.roomId(), request.playerId());
-            if (erasure == null || erasure.nextQuestion() == 1) {
+            boolean startsPass = erasure == null || erasure.nextQuestion() == 1;
+            if (startsPass) {
                 currentErasures.add(request);
             }
-            enqueueErasure(request, List.of(reply));
+            enqueueErasure(request, List.of(needsRetry && !startsPass ? _ -> reply.accept(UNFINISHED) : reply));
         });
     }
 
@@ -172,17 +182,12 @@ final class PlayerEraser {
         });
     }
 
-    /** Submits the requests again unless the erasure is both finished and current. */
+    /** An erasure that is still stored awaits a ruling. Its requests have had an effect, so they can no longer be refused. */
     private void sendReplies(HostRequest.ErasePlayer request) {
-        List<Consumer<HostReply>> replies = requireNonNull(pendingReplies.remove(request));
-        Consumer<HostReply> replyToAll = result -> replies.forEach(reply -> reply.accept(result));
-        if (currentErasures.remove(request) && erasures.findErasure(request.roomId(), request.playerId()) == null) {
-            replyToAll.accept(new HostReply.Created(false));
-        } else if (!replies.isEmpty()) {
-            // The requests have had an effect, so they can no longer be refused.
-            HostReply refusal = new HostReply.Failure(HostReply.Reason.QUESTION_OPEN);
-            HostReply unfinished = new HostReply.Failure(HostReply.Reason.UNAVAILABLE);
-            submitRequest(request, null, result -> replyToAll.accept(result.equals(refusal) ? unfinished : result));
-        }
+        currentErasures.remove(request);
+        HostReply result = erasures.findErasure(request.roomId(), request.playerId()) == null
+                ? new HostReply.Created(false)
+                : UNFINISHED;
+        requireNonNull(pendingReplies.remove(request)).forEach(reply -> reply.accept(result));
     }
 }

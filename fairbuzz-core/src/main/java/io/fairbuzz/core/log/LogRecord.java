@@ -353,6 +353,19 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Moves an unfinished erasure back to the first question. */
+    record RestartPlayerErasure(String roomId, String playerId) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(62).writeString(roomId).writeString(playerId);
+        }
+    }
+
     /** Erases the player from a bounded number of questions. Takes effect if another step can follow at once. */
     record ContinuePlayerErasure(String roomId, String playerId) implements LogRecord {
         @Override
@@ -466,6 +479,7 @@ public sealed interface LogRecord extends Encodable {
             case 80 -> new MergeRoster(RosterPage.read(reader));
             case 60 -> new StartPlayerErasure(reader.readString(), reader.readString());
             case 61 -> new ContinuePlayerErasure(reader.readString(), reader.readString());
+            case 62 -> new RestartPlayerErasure(reader.readString(), reader.readString());
             case 70 -> new AnnounceMedia(reader.readString(), reader.readList(BinaryReader::readString));
             case 71 -> new IdentifiedWrite(reader.readHex(), read(reader));
             case 72 -> new RefuseWrite(reader.readHex(), reader.readString());

@@ -56,6 +56,14 @@ final class PlayerErasures {
         return true;
     }
 
+    boolean restartErasure(String roomId, String playerId) {
+        PlayerErasure unfinished = erasures.findErasure(roomId, playerId);
+        if (unfinished != null) {
+            erasures.putErasure(new PlayerErasure(roomId, playerId, 1, unfinished.lastQuestion()));
+        }
+        return unfinished != null;
+    }
+
     /** Returns false if the erasure has finished, or awaits the ruling of the open question. {@code room} is null if it is deleted. */
     boolean continueErasure(@Nullable Room room, String roomId, String playerId) {
         PlayerErasure erasure = erasures.findErasure(roomId, playerId);

@@ -145,6 +145,8 @@ public final class ShardState {
             case LogRecord.DeleteRoom delete -> deleteRoom(delete);
             case LogRecord.StartPlayerErasure start ->
                 erasures.startErasure(findRoom(start.roomId()), start.playerId());
+            case LogRecord.RestartPlayerErasure restart ->
+                erasures.restartErasure(restart.roomId(), restart.playerId());
             case LogRecord.ContinuePlayerErasure step ->
                 erasures.continueErasure(findRoom(step.roomId()), step.roomId(), step.playerId());
             case LogRecord.AdvanceRetentionClock _ -> {

@@ -9,9 +9,13 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedPlayer;
 import io.fairbuzz.core.host.ListedQuestion;
 import io.fairbuzz.core.model.QuestionSettings;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlayerErasureTest {
     private static final HostReply DONE = new HostReply.Created(false);
@@ -80,7 +84,35 @@ class PlayerErasureTest {
         shard.commitsHeld = false;
         shard.advanceMillis(500);
 
-        assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.UNAVAILABLE));
+        assertThat(reply).isCompletedWithValue(DONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void keepsALaterInvitationDespiteAJudgement(int requestCount) {
+        var settings = new QuestionSettings("1", 1_000_000, 0, null, null, Collections.nCopies(10_000, "ana"), "00");
+        for (int question = 1; question <= 70; question++) {
+            shard.openQuestion(question, settings);
+            shard.advanceMillis(30);
+        }
+        List<CompletableFuture<HostReply>> replies = new ArrayList<>();
+        for (int question = 1; question <= requestCount; question++) {
+            replies.add(shard.submitRequest(new HostRequest.ErasePlayer(ROOM, "ana")));
+            shard.advanceMillis(5);
+            shard.submitRequest(new HostRequest.Judge(ROOM, question, null, "reason"));
+            shard.advanceMillis(5);
+        }
+        shard.submitRequest(new HostRequest.ReserveTokens(ROOM, 1, List.of("ana")));
+        TestConnection ana = shard.joinPlayer(shard.gatewayA, "ana");
+        assertThat(replies).noneMatch(CompletableFuture::isDone);
+
+        shard.advanceMillis(4_000);
+
+        assertThat(replies).map(reply -> reply.getNow(null)).containsOnly(DONE);
+        assertThat(ana.frames).doesNotContain("close REMOVED");
+        assertThat(((HostReply.PlayerList) shard.runQuery(new HostRequest.ListPlayers(ROOM, "", 9))).players())
+                .hasSize(1);
+        assertThat(listExclusions()).containsOnly(List.of());
     }
 
     @Test
