@@ -193,7 +193,7 @@ paths:
         content: {application/json: {schema: {$ref: "#/components/schemas/FencingGroupRequest"}}}
       responses:
         "200":
-          description: Each room is in one group.
+          description: Each room is in one group, and at least one group is available.
           content: {application/json: {schema: {$ref: "#/components/schemas/FencingGroups"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/questions:
@@ -638,6 +638,7 @@ components:
       properties:
         room_ids: {type: array, items: {type: string}}
         fencing_token: {type: string, description: "Can be absent for unknown rooms, and until every node runs 0.4.0 or later."}
+        unavailable: {type: boolean, description: "If true, the group has no token. Repeat the request with its rooms alone."}
     CreatedRoom:
       type: object
       required: [room_id]

@@ -480,9 +480,10 @@ export class HostClient {
    */
   async #announceBatch(roomIds, urls, createOptions) {
     const response = await this.#readFencingToken('POST', '/v1/fencing-tokens', createOptions(), { room_ids: roomIds });
-    /** @type {{room_ids: string[], fencing_token?: string}[]} */
+    /** @type {{room_ids: string[], fencing_token?: string, unavailable?: boolean}[]} */
     const groups = response?.groups ?? [{ room_ids: roomIds }];
-    const calls = groups.map(async ({ room_ids, fencing_token }) => {
+    const calls = groups.map(async ({ room_ids, fencing_token, unavailable }) => {
+      if (unavailable) return this.#announceBatch(room_ids, urls, createOptions);
       try {
         return (await this.#callApi('POST', '/v1/media', { ...createOptions(), fencing_token }, { room_ids, urls }))
           .failures;
@@ -518,10 +519,11 @@ export class HostClient {
     const deadlineMs = performance.now() + checkTimeout('timeoutMs', options?.timeoutMs ?? this.#transport.timeoutMs);
     /** @type {Api.OpenResult[]} */
     const results = [];
+    const keyedOptions = addIdempotencyKey(options);
     let pendingIndexes = [...batch.keys()];
     for (let attemptCount = 1; ; attemptCount++) {
       const rooms = pendingIndexes.map((index) => batch[index]);
-      const attemptOptions = addIdempotencyKey({ ...options, timeoutMs: Math.max(1, deadlineMs - performance.now()) });
+      const attemptOptions = { ...keyedOptions, timeoutMs: Math.max(1, deadlineMs - performance.now()) };
       const response = await this.#callApi('POST', '/v1/questions', attemptOptions, { rooms, body }).catch((error) => {
         if (attemptCount === 1 || !(error instanceof HostApiError)) throw error;
       });

@@ -158,6 +158,22 @@ for (const [name, sendWrite, isFenced] of /** @type {[string, (host: HostClient)
   });
 }
 
+test('announceMediaToRooms requests the token of an unavailable group again', async (context) => {
+  const node = await startFakeNode(context, ({ path, body }) => {
+    if (path === '/v1/media') return { body: { failures: [] } };
+    if (body.room_ids.length === 1) return { body: { groups: [{ ...body, fencing_token: '2-0' }] } };
+    const availableGroup = { room_ids: ['r1'], fencing_token: '1-0' };
+    return { body: { groups: [availableGroup, { room_ids: ['r2'], unavailable: true }] } };
+  });
+  await createHost([node]).announceMediaToRooms(['r1', 'r2'], []);
+
+  const writes = node.requests.filter(({ path }) => path === '/v1/media');
+  assert.deepEqual(writes.map(({ body, query }) => `${body.room_ids} ${query.fencing_token}`).sort(), [
+    'r1 1-0',
+    'r2 2-0',
+  ]);
+});
+
 test('a repeated deleteRoom succeeds without a token', async (context) => {
   const node = await startFakeNode(context, ({ method }) =>
     method === 'GET' ? createProblem(410, 'room_deleted') : { status: 204 },
@@ -225,6 +241,7 @@ test('splits a bulk opening, and retries only the rooms that were unavailable', 
   const expectedResults = rooms.map((room) => ({ ...room, status: room.room_id === 'r2' ? 409 : 201 }));
   assert.deepEqual(results, expectedResults);
   assert.deepEqual(node.requests.map((request) => request.body.rooms.length).sort(), [1, 1000, 500]);
+  assert.equal(new Set(node.requests.map(({ query }) => query.idempotency_key)).size, 2, 'one key for each batch');
 });
 
 test('splits allowlists by request size, and keeps them in a retry', async (context) => {

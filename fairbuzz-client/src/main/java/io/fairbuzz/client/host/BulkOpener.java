@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +36,8 @@ final class BulkOpener {
 
         CompletableFuture<List<BulkOpenResult>> future = CompletableFuture.completedFuture(new ArrayList<>());
         for (List<BulkOpenRoom> batch : splitRooms(rooms, body)) {
-            future = future.thenCombine(openBatch(batch, body, deadlineNanos), (results, batchResults) -> {
+            String key = UUID.randomUUID().toString();
+            future = future.thenCombine(openBatch(batch, body, key, deadlineNanos), (results, batchResults) -> {
                 results.addAll(batchResults);
                 return results;
             });
@@ -65,18 +67,22 @@ final class BulkOpener {
     }
 
     private CompletableFuture<List<BulkOpenResult>> openBatch(
-            List<BulkOpenRoom> rooms, QuestionBody body, long deadlineNanos) {
+            List<BulkOpenRoom> rooms, QuestionBody body, String key, long deadlineNanos) {
         byte[] json = HostJson.encode(new BulkOpenRequest(rooms, body));
         return transport
                 .sendWithRetry(
-                        new HostCall(HttpMethod.POST, "/v1/questions", json, 0, true).withIdempotencyKey(),
+                        new HostCall(HttpMethod.POST, "/v1/questions?idempotency_key=" + key, json, 0, true),
                         deadlineNanos)
                 .thenCompose(response -> retryRooms(
-                        rooms, response.decodeBody(BulkOpenResponse.class).results(), body, deadlineNanos));
+                        rooms, response.decodeBody(BulkOpenResponse.class).results(), body, key, deadlineNanos));
     }
 
     private CompletableFuture<List<BulkOpenResult>> retryRooms(
-            List<BulkOpenRoom> requestedRooms, List<BulkOpenResult> results, QuestionBody body, long deadlineNanos) {
+            List<BulkOpenRoom> requestedRooms,
+            List<BulkOpenResult> results,
+            QuestionBody body,
+            String key,
+            long deadlineNanos) {
         List<BulkOpenRoom> rooms = IntStream.range(0, results.size())
                 .filter(index -> HostResponse.isRetryable(results.get(index).status()))
                 .mapToObj(requestedRooms::get)
@@ -85,7 +91,7 @@ final class BulkOpener {
             return CompletableFuture.completedFuture(results);
         }
         return CompletableFuture.completedFuture(rooms)
-                .thenComposeAsync(batch -> openBatch(batch, body, deadlineNanos), RETRY_DELAY)
+                .thenComposeAsync(batch -> openBatch(batch, body, key, deadlineNanos), RETRY_DELAY)
                 .thenApply(retryResults -> {
                     Iterator<BulkOpenResult> replacements = retryResults.iterator();
                     return results.stream()

@@ -67,6 +67,9 @@ record FencedWriter(RetryingTransport transport, Duration retryTimeout) {
 
     private CompletableFuture<List<BulkMediaResponse.Failure>> announceToGroup(
             FencingGroups.Group group, List<String> urls, String key, long startNanos) {
+        if (Boolean.TRUE.equals(group.unavailable())) {
+            return announceMedia(group.roomIds(), urls, key, startNanos);
+        }
         return transport
                 .sendWithRetry(createPost("/v1/media?idempotency_key=" + key, new MediaRequest(group.roomIds(), urls))
                         .withParameter(TOKEN_PARAMETER, group.fencingToken()))

@@ -137,6 +137,28 @@ class HostClientTest {
     }
 
     @Test
+    void requestsTheTokenOfAnUnavailableGroupAgain() throws Exception {
+        List<String> writes = new CopyOnWriteArrayList<>();
+        client = new HostClient(startNodes(1, exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            if (exchange.getRequestURI().getPath().equals("/v1/media")) {
+                writes.add(exchange.getRequestURI().getQuery().replaceFirst(".*&", ""));
+                sendJson(exchange, 200, Map.of("failures", List.of()));
+            } else {
+                List<?> groups = body.contains("r1")
+                        ? List.of(
+                                Map.of("room_ids", List.of("r1"), "fencing_token", "1-0"),
+                                Map.of("room_ids", List.of("r2"), "unavailable", true))
+                        : List.of(Map.of("room_ids", List.of("r2"), "fencing_token", "2-0"));
+                sendJson(exchange, 200, Map.of("groups", groups));
+            }
+        }));
+        client.announceMediaToRooms(List.of("r1", "r2"), List.of()).get();
+
+        assertThat(writes).containsExactlyInAnyOrder("fencing_token=1-0", "fencing_token=2-0");
+    }
+
+    @Test
     void matchesPipelinedResponsesToTheirRequests() throws IOException {
         client = new HostClient(startNodes(
                 2,
@@ -383,8 +405,10 @@ class HostClientTest {
     @Test
     void splitsABulkOpeningAndRetriesOnlyUnavailableRooms() throws Exception {
         List<Integer> batchSizes = new CopyOnWriteArrayList<>();
+        Set<String> queries = ConcurrentHashMap.newKeySet();
         Map<String, Integer> firstStatuses = Map.of("r3", 503, "r5", 404, "r7", 429);
         client = new HostClient(startNodes(1, exchange -> {
+            queries.add(exchange.getRequestURI().getQuery());
             List<BulkOpenRoom> batch = HostJson.decode(exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
                     .rooms();
             batchSizes.add(batch.size());
@@ -401,6 +425,7 @@ class HostClientTest {
         List<BulkOpenResult> results =
                 client.openQuestions(rooms, QuestionBody.of("?")).get();
         assertThat(batchSizes).containsOnly(1000, 500, 2);
+        assertThat(queries).as("one idempotency key for each batch").hasSize(2);
         assertThat(results)
                 .map(result -> new OpenedQuestion(result.roomId(), 1))
                 .isEqualTo(rooms);

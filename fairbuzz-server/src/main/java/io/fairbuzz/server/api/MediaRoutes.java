@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Announces sealed media to rooms. A URL is only stored and passed on: no node fetches it. */
 final class MediaRoutes {
@@ -96,17 +97,24 @@ final class MediaRoutes {
                         workers);
     }
 
+    /** Fails only if every group does, because shards fail independently. */
     private CompletableFuture<FullHttpResponse> listFencingGroups(ApiRequest request) {
-        List<CompletableFuture<FencingGroups.Group>> calls =
-                decodeRoomGroups(JsonFields.parseBody(request.body(), List.of("room_ids"))).stream()
-                        .map(shards::readFencingGroup)
-                        .toList();
+        List<List<String>> roomGroups =
+                List.copyOf(decodeRoomGroups(JsonFields.parseBody(request.body(), List.of("room_ids"))));
+        List<CompletableFuture<FencingGroups.Group>> calls = roomGroups.stream()
+                .map(roomIds -> CompletableFuture.completedFuture(roomIds).thenCompose(shards::readFencingGroup))
+                .toList();
         return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .exceptionallyCompose(failure -> calls.stream().allMatch(CompletableFuture::isCompletedExceptionally)
+                        ? CompletableFuture.failedFuture(failure)
+                        : CompletableFuture.completedFuture(null))
                 .thenApplyAsync(
                         _ -> Responses.createJson(
                                 HttpResponseStatus.OK,
-                                new FencingGroups(calls.stream()
-                                        .map(CompletableFuture::join)
+                                new FencingGroups(IntStream.range(0, calls.size())
+                                        .mapToObj(index -> calls.get(index).isCompletedExceptionally()
+                                                ? new FencingGroups.Group(roomGroups.get(index), null, true)
+                                                : calls.get(index).join())
                                         .toList())),
                         workers);
     }

@@ -84,6 +84,21 @@ class FencedWritesTest {
     }
 
     @Test
+    void anUnavailableShardFailsOnlyItsGroup() throws Exception {
+        AtomicInteger requestCount = new AtomicInteger();
+        server.shard = _ -> CompletableFuture.completedFuture(
+                requestCount.getAndIncrement() == 0
+                        ? new HostReply.FencingTokenIssued(new FencingToken(1, 0))
+                        : new HostReply.Failure(HostReply.Reason.UNAVAILABLE));
+        String body = "{\"room_ids\":[\"%s\",\"%s\"]}".formatted(ROOM_ID, OTHER_ROOM_ID);
+
+        assertThat(server.call("POST", "/v1/fencing-tokens", body).body())
+                .containsOnlyOnce("\"fencing_token\":\"1-0\"")
+                .containsOnlyOnce("\"unavailable\":true");
+        assertThat(server.call("POST", "/v1/fencing-tokens", body).statusCode()).isEqualTo(503);
+    }
+
+    @Test
     void refusesAnEmptyKey() throws Exception {
         assertThat(server.call("DELETE", ROOM_PATH + "/bans/ana?idempotency_key=", "")
                         .body())
