@@ -198,7 +198,8 @@ class ReplicatedLogTest {
 
         assertThatThrownBy(() -> group.startNode("c", MEMBERS)).hasMessageContaining("cannot start");
         assertThat(group.fatalErrors.getFirst()).contains("entries is corrupt");
-        group.fatalErrors.clear();
+        // The library reports the same failure again on another thread, possibly later.
+        group.expectFatalErrors("entries is corrupt", "onSnapshotLoad failed");
     }
 
     @ParameterizedTest
