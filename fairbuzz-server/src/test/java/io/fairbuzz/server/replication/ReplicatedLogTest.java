@@ -199,7 +199,7 @@ class ReplicatedLogTest {
         assertThatThrownBy(() -> group.startNode("c", MEMBERS)).hasMessageContaining("cannot start");
         assertThat(group.fatalErrors.getFirst()).contains("entries is corrupt");
         // The library reports the same failure again on another thread, possibly later.
-        group.expectFatalErrors("entries is corrupt", "onSnapshotLoad failed");
+        group.expectFatalErrors("entries is corrupt", "cannot start in", "onSnapshotLoad failed");
     }
 
     @ParameterizedTest
