@@ -41,6 +41,19 @@ class DisturbanceTest {
     }
 
     @Test
+    void roomWaitsWhileEveryRemainingConnectionIsAway() {
+        shard.joinSpectators(shard.gatewayB, 1).getFirst().scriptDelayMillis = 600_000;
+        shard.advanceMillis(10_000);
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        shard.advanceMillis(2000);
+        other.session.onClosed(true);
+        shard.advanceMillis(12_000);
+
+        assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));
+    }
+
+    @Test
     void wallTimeLimitIsReportedAndLeavesNoWinner() {
         openQuestionAndAnswer();
         fastest.session.onClosed(false);

@@ -59,6 +59,21 @@ class SilentConnectionTest {
     }
 
     @Test
+    void silenceThatEndedBeforeThePromptIsNoDisturbance() {
+        fastest.silent = true;
+        shard.advanceMillis(2700);
+        fastest.silent = false;
+        fastest.session.onPong(fastest.pingCount, shard.now, shard.now);
+        shard.advanceMillis(20);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(150);
+        fastest.sendAnswer(150);
+        shard.advanceMillis(200);
+
+        assertThat(shard.getAnswer(1, "fastest").judged().evidence().failover()).isFalse();
+    }
+
+    @Test
     void pongThatAStallHeldWithThePromptDoesNotEndTheWait() {
         fastest.silent = true;
         openQuestionAndAnswer();

@@ -218,6 +218,26 @@ class UnderReportingTest {
                 .isEqualTo(900_000);
     }
 
+    /** The client has read the prompt on another connection, and acknowledges it on both. */
+    @Test
+    void earlyDisplayOfADelayedPromptDoesNotLowerTheUsualRoundTrip() {
+        TestConnection delayed = shard.joinPlayer(shard.gatewayA, "player");
+        delayed.pongDelayMillis = 80;
+        shard.advanceMillis(150_000);
+        shard.gatewayA.promptsHeld = true;
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(1000);
+        shard.gatewayA.promptsHeld = false;
+        shard.advanceMillis(5);
+        delayed.session.onDisplayed(1, shard.now, shard.now);
+        shard.advanceMillis(400);
+        delayed.sendAnswer(300);
+        shard.advanceMillis(200);
+
+        assertThat(shard.getAnswer(1, "player").judged().evidence().probes().usualRoundTripMicros())
+                .isEqualTo(80_000);
+    }
+
     @Test
     void fastTextPongLowersAStaleUsualRoundTrip() {
         honest.pongDelayMillis = 700;
