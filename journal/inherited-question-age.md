@@ -13,6 +13,5 @@
 - **Test:** `InheritedAgeTest`.
 - **Cost:** One message for each replayed connection with an open question. Such inputs wait for one exchange between replicas,
   or 3 s if two are silent.
-- **Still open:** `KnownTimingIssuesTest` has both. An inherited age is an interval that includes 0.2% for drift, and a refusal
-  inside it could hit an honest player, so a time that is overstated by so little passes. A replica that got the opening in a
-  snapshot has no bound if the others have restarted; that needs readings in the snapshot.
+- **Still open:** A replica that got the opening in a snapshot has no bound if the others have restarted; that needs readings in
+  the snapshot. `KnownTimingIssuesTest` has it. [The margin for drift](drift-counted-twice.md) has its own entry.

@@ -55,7 +55,8 @@ public record QuestionAge(
 
     /** Returns an overestimate of the age at {@code time}, or {@link Durations#UNKNOWN}. */
     public long getMaxMicros(long time) {
-        return openedEarliest == null ? Durations.UNKNOWN : Math.max(0, time - openedEarliest);
+        // Bounds from two clocks can cross by their drift.
+        return openedEarliest == null ? Durations.UNKNOWN : Math.max(0, time - Math.min(openedEarliest, openedLatest));
     }
 
     /** Returns an underestimate of the age at {@code time}, or {@link Durations#UNKNOWN}. */

@@ -91,7 +91,7 @@ class AgeExchangeTest {
 
         long now = restarted.readClock();
         assertThat(restarted.exchange.isAwaitingReports()).isFalse();
-        assertThat(restarted.ages.getAge(ROOM, now).getMaxMicros(now)).isBetween(5_405_000L, 5_415_000L);
+        assertThat(restarted.ages.getAge(ROOM, now).getMaxMicros(now)).isEqualTo(5_400_000L);
         assertThat(restarted.ages.getAge(ROOM, now).getMinMicros(now)).isBetween(5_085_000L, 5_095_000L);
     }
 

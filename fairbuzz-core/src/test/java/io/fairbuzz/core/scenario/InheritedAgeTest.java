@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A new primary tightens its own bounds of a question's age with those of other replicas and of gateways. */
 class InheritedAgeTest {
@@ -50,6 +52,24 @@ class InheritedAgeTest {
         honest.sendAnswer(2500);
         shard.advanceMillis(100);
         assertThat(honest.frames).contains("receipt 2500");
+    }
+
+    /** The tolerance of a round trip of 20,300 ms is 40 ms. */
+    @ParameterizedTest
+    @CsvSource({"20340, receipt 20340", "20345, refusal EXCEEDS_ROUND_TRIP", "20360, refusal EXCEEDS_ROUND_TRIP"})
+    void reportedAgeHasTheOrdinaryTolerance(int reactionMillis, String expectedReply) {
+        shard.openQuestion(1, 60_000);
+        shard.advanceMillis(20_000);
+        original.session.onClosed(false);
+        shard.silentReplicas = List.of("n2");
+        shard.restartFromSnapshot();
+        shard.reportAge(20_000);
+        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(295);
+        replacement.sendAnswer(original.prompt, reactionMillis);
+        shard.advanceMillis(50);
+
+        assertThat(replacement.frames).contains(expectedReply);
     }
 
     /** Returns 4,300 ms after the opening, of which the new primary heard 3,000 ms late. */

@@ -13,25 +13,6 @@ class KnownTimingIssuesTest {
     final ShardFixture shard = new ShardFixture();
     final TestConnection player = shard.joinPlayer(shard.gatewayA, "player");
 
-    /** Refusing within the margin for drift would refuse an honest player whenever the clocks do drift. */
-    @Test
-    void timeWithinTheDriftMarginOfAnInheritedAgeIsRefused() {
-        shard.openQuestion(1, 60_000);
-        shard.advanceMillis(20_000);
-        player.session.onClosed(false);
-        shard.silentReplicas = List.of("n2");
-        shard.restartFromSnapshot();
-        shard.reportAge(20_000);
-        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "player");
-        shard.advanceMillis(295);
-        // The tolerance of a round trip of 20,300 ms is 40 ms.
-        replacement.sendAnswer(player.prompt, 20_360);
-        shard.advanceMillis(50);
-
-        assertThat(shard.getAnswer(1, "player").judged()).isNotNull();
-        expectFailure(() -> assertThat(replacement.frames).contains("refusal EXCEEDS_ROUND_TRIP"));
-    }
-
     /** A snapshot holds no clock reading. */
     @Test
     void replicaThatGotTheOpeningInASnapshotBoundsTheRoundTrip() {
