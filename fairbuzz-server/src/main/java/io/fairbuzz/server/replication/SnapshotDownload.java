@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Endpoint;
+import io.fairbuzz.server.storage.StallWatchdog;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -28,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies another node's snapshot. Unlike the library's copier, it treats every error of the local disk as fatal, and a
- * cancellation interrupts no disk access, so that {@link #join} returns only when the files have an owner.
+ * Copies another node's snapshot. Unlike the library's copier, it treats every error or hang of the local disk as fatal,
+ * and a cancellation interrupts no disk access, so that {@link #join} returns only when the files have an owner.
  */
 final class SnapshotDownload extends SnapshotCopier {
     /** Requests the chunk of a remote file that starts at {@code offset}. */
@@ -39,6 +40,9 @@ final class SnapshotDownload extends SnapshotCopier {
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
     private static final int CHUNK_TIMEOUT_MILLIS = 30_000;
+
+    /** Bounds the data of one fsync, so that a large file does not look like a hung disk. */
+    private static final int CHUNKS_PER_SYNC = (16 << 20) / RaftNodeOptions.SNAPSHOT_CHUNK_BYTES;
 
     private final SnapshotStorage storage;
     private final ChunkSource source;
@@ -112,7 +116,7 @@ final class SnapshotDownload extends SnapshotCopier {
     public void close() {}
 
     private void runDownload() {
-        try {
+        try (var _ = watchDiskAccess()) {
             SnapshotWriter writer = storage.create();
             if (writer == null) {
                 throw new IOException("the temporary directory cannot be created");
@@ -134,7 +138,7 @@ final class SnapshotDownload extends SnapshotCopier {
 
     private void copyFiles(SnapshotWriter writer) throws IOException {
         LocalSnapshotPbMeta metadata = LocalSnapshotPbMeta.parseFrom(
-                requestChunk(Snapshot.JRAFT_SNAPSHOT_META_FILE, 0).join().getData());
+                fetchChunk(Snapshot.JRAFT_SNAPSHOT_META_FILE, 0).getData());
         Path directory = Path.of(writer.getPath());
         for (LocalSnapshotPbMeta.File remoteFile : metadata.getFilesList()) {
             Path file = directory.resolve(remoteFile.getName());
@@ -150,13 +154,31 @@ final class SnapshotDownload extends SnapshotCopier {
     private void copyFile(String fileName, Path file) throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             GetFileResponse chunk;
+            int chunkCount = 0;
             do {
-                chunk = requestChunk(fileName, channel.position()).join();
+                chunk = fetchChunk(fileName, channel.position());
                 chunk.getData().writeTo(Channels.newOutputStream(channel));
+                if (++chunkCount % CHUNKS_PER_SYNC == 0) {
+                    channel.force(false);
+                }
             } while (!chunk.getEof());
             channel.force(true);
         } catch (IOException e) {
             throw new IOException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static StallWatchdog.Scope watchDiskAccess() {
+        return StallWatchdog.INSTANCE.watchOperation("a write", "a copied snapshot");
+    }
+
+    /** The wait for the sender is no disk access, so it is not watched. */
+    private GetFileResponse fetchChunk(String fileName, long offset) {
+        StallWatchdog.INSTANCE.exemptOperation();
+        try {
+            return requestChunk(fileName, offset).join();
+        } finally {
+            var _ = watchDiskAccess();
         }
     }
 

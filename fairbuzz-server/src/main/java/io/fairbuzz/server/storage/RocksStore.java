@@ -38,6 +38,9 @@ import org.rocksdb.Snapshot;
  * the hard links of a checkpoint, and the Raft log repeats the later writes. A disk error halts the process.
  */
 public final class RocksStore implements KeyValueStore, AutoCloseable {
+    /** A load deletes and links every table file, but reads none whole. */
+    private static final int MAX_LOAD_SECONDS = 300;
+
     static {
         RocksDatabases.loadLibrary();
     }
@@ -139,7 +142,7 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
 
     /** Replaces the contents with a checkpoint, which is left unchanged. */
     public void loadCheckpoint(List<Path> checkpointFiles) throws IOException {
-        StallWatchdog.INSTANCE.exemptOperation();
+        StallWatchdog.INSTANCE.postponeTimeout(MAX_LOAD_SECONDS);
         compaction.setCanceled(true);
         lifecycleLock.writeLock().lock();
         try {

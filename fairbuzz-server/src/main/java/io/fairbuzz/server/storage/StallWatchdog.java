@@ -52,6 +52,14 @@ public final class StallWatchdog {
         operations.remove(Thread.currentThread());
     }
 
+    /** Does not count the next {@code delaySeconds} of the calling thread's operation, which has many disk accesses. */
+    public void postponeTimeout(int delaySeconds) {
+        operations.computeIfPresent(
+                Thread.currentThread(),
+                (_, operation) ->
+                        new Operation(operation.description, operation.location, tickCount.get() + delaySeconds));
+    }
+
     /** Returns for how long the oldest operation has been running, or 0 if that is under 2 s. */
     public int getStallMillis() {
         long tick = tickCount.get();

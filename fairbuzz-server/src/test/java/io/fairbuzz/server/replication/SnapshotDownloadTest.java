@@ -10,42 +10,26 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
+import io.fairbuzz.server.storage.StallWatchdog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotDownloadTest {
+    private final List<String> fatalErrors = new ArrayList<>();
+
     @Test
     void copyThatIsCancelledDuringItsLastWriteKeepsAnOwner(@TempDir Path directory) throws Exception {
-        RaftOptions options = new RaftOptions();
         AtomicReference<SnapshotDownload> download = new AtomicReference<>();
-        LocalSnapshotStorage storage = new LocalSnapshotStorage(directory.toString(), null, options) {
-            @Override
-            public SnapshotWriter create(boolean fromEmpty) {
-                return new LocalSnapshotWriter(super.create(fromEmpty).getPath(), this, options) {
-                    @Override
-                    public boolean sync() throws IOException {
-                        boolean saved = super.sync();
-                        download.get().cancel();
-                        return saved;
-                    }
-                };
-            }
-        };
-        storage.init(null);
-        LocalSnapshotPbMeta metadata = LocalSnapshotPbMeta.newBuilder()
-                .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(20).setLastIncludedTerm(1))
-                .build();
-        GetFileResponse chunk = GetFileResponse.newBuilder()
-                .setEof(true)
-                .setData(metadata.toByteString())
-                .build();
-        List<String> fatalErrors = new ArrayList<>();
+        LocalSnapshotStorage storage =
+                createStorage(directory, () -> download.get().cancel());
+        GetFileResponse chunk = createMetadataChunk();
         download.set(new SnapshotDownload(
                 storage, (_, _) -> CompletableFuture.completedFuture(chunk), (message, _) -> fatalErrors.add(message)));
 
@@ -57,5 +41,58 @@ class SnapshotDownloadTest {
         try (SnapshotReader latest = storage.open()) {
             assertThat(ChecksummedSnapshotStorage.listSnapshots(directory)).containsExactly(Path.of(latest.getPath()));
         }
+    }
+
+    @Test
+    @Tag("slow")
+    void watchdogCountsAHungDiskAccessButNoWaitForAChunk(@TempDir Path directory) throws Exception {
+        CompletableFuture<Void> syncEnd = new CompletableFuture<>();
+        CompletableFuture<GetFileResponse> chunk = new CompletableFuture<>();
+        SnapshotDownload download = new SnapshotDownload(
+                createStorage(directory, syncEnd::join), (_, _) -> chunk, (message, _) -> fatalErrors.add(message));
+        download.start();
+        try {
+            Thread.sleep(3500);
+            assertThat(StallWatchdog.INSTANCE.getStallMillis()).isZero();
+
+            chunk.complete(createMetadataChunk());
+            TestGroup.waitUntil("the stall is reported", () -> StallWatchdog.INSTANCE.getStallMillis() > 0);
+        } finally {
+            chunk.cancel(false);
+            syncEnd.complete(null);
+            download.join();
+        }
+
+        assertThat(download.isOk()).isTrue();
+        assertThat(StallWatchdog.INSTANCE.getStallMillis()).isZero();
+    }
+
+    private static LocalSnapshotStorage createStorage(Path directory, Runnable afterSync) {
+        RaftOptions options = new RaftOptions();
+        LocalSnapshotStorage storage = new LocalSnapshotStorage(directory.toString(), null, options) {
+            @Override
+            public SnapshotWriter create(boolean fromEmpty) {
+                return new LocalSnapshotWriter(super.create(fromEmpty).getPath(), this, options) {
+                    @Override
+                    public boolean sync() throws IOException {
+                        boolean saved = super.sync();
+                        afterSync.run();
+                        return saved;
+                    }
+                };
+            }
+        };
+        storage.init(null);
+        return storage;
+    }
+
+    private static GetFileResponse createMetadataChunk() {
+        LocalSnapshotPbMeta metadata = LocalSnapshotPbMeta.newBuilder()
+                .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(20).setLastIncludedTerm(1))
+                .build();
+        return GetFileResponse.newBuilder()
+                .setEof(true)
+                .setData(metadata.toByteString())
+                .build();
     }
 }

@@ -28,6 +28,19 @@ class StallWatchdogTest {
     }
 
     @Test
+    void reportsAnOperationAfterItsPostponedTimeout() {
+        try (var _ = watchdog.watchOperation("a task", "shard-1")) {
+            watchdog.postponeTimeout(300);
+            runTicks(300);
+            assertThat(watchdog.getStallMillis()).isZero();
+            runTicks(StallWatchdog.TIMEOUT_TICK_COUNT);
+            assertThat(stalls).isEmpty();
+            runTicks(1);
+            assertThat(stalls).hasSize(1);
+        }
+    }
+
+    @Test
     void ignoresFinishedAndExemptOperations() {
         watchdog.watchOperation("a write", "file").close();
         runTicks(2 * StallWatchdog.TIMEOUT_TICK_COUNT);
