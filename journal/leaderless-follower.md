@@ -6,6 +6,6 @@ Found by a tester of membership.
 
 **Cause.** Heartbeats did not state contact with the leader.
 
-**Fix and cost.** They do now. A failed link between two followers is still not reported.
+**Fix and cost.** They do now. A [failed link between two followers](follower-link.md) needed probes.
 
 **Test.** `StatusBuilderTest`.

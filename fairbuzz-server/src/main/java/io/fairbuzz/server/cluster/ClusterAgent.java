@@ -15,7 +15,9 @@ import io.fairbuzz.server.transport.ProtocolVersions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -46,6 +48,7 @@ public final class ClusterAgent implements AutoCloseable {
     private final ControlClient client;
     private final LocalReplicas replicas;
     private final GroupReconciler groups;
+    private final FollowerLinkMonitor followerLinks;
     private final ScheduledExecutorService controlExecutor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("cluster-control").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final Thread heartbeatThread =
@@ -77,6 +80,7 @@ public final class ClusterAgent implements AutoCloseable {
         this.client = client;
         this.replicas = new LocalReplicas(node, cluster, identity, cache, replication, services, controlExecutor);
         this.groups = new GroupReconciler(node.nodeId(), services, client);
+        this.followerLinks = new FollowerLinkMonitor(client::probeNode);
         client.setMoveListener(this::movePlayers);
         client.setHeartbeatTrigger(() -> LockSupport.unpark(heartbeatThread));
         cache.setClusterIdListener(identity::bindCluster);
@@ -91,6 +95,8 @@ public final class ClusterAgent implements AutoCloseable {
     /** Joins the cluster in the background. The transport must be listening. */
     public void joinCluster() {
         heartbeatThread.start();
+        controlExecutor.scheduleWithFixedDelay(
+                this::probeFollowers, 0, FollowerLinkMonitor.PROBE_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Returns whether the node has joined and caught up since it started, and is neither draining nor stopping. */
@@ -245,6 +251,20 @@ public final class ClusterAgent implements AutoCloseable {
         }
     }
 
+    private void probeFollowers() {
+        ClusterMap map = cache.getMap();
+        Set<String> followerIds = new HashSet<>();
+        replicas.getLogs().forEach((shard, log) -> {
+            String leader = log.getLeader();
+            if (leader != null && !leader.equals(node.nodeId())) {
+                map.getHosts(shard).stream()
+                        .filter(nodeId -> !nodeId.equals(leader) && !nodeId.equals(node.nodeId()) && map.isLive(nodeId))
+                        .forEach(followerIds::add);
+            }
+        });
+        followerLinks.probeNodes(followerIds);
+    }
+
     private void movePlayers(PlayerMove move) {
         Member receiver = cache.findMember(move.nodeId());
         if (receiver != null && !isLeaving()) {
@@ -283,6 +303,7 @@ public final class ClusterAgent implements AutoCloseable {
                 services.measureLoad(),
                 roomUpdates,
                 cache.listUncommittedLeases(),
+                followerLinks.listUnreachableNodeIds(),
                 services.createSecurityReport());
     }
 

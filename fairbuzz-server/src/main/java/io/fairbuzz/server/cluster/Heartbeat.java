@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstMapVersion that of the first map that the sender's process loaded or received; 0 before release 0.4.0
  * @param roomUpdates those since the sender's last report
  * @param endpointLeases those of the sender's tokens that its map lacks; null before release 0.4.0
+ * @param unreachableFollowerIds see {@link FollowerLinkMonitor}; null before release 0.4.0
  * @param security null from release 0.2.0
  */
 record Heartbeat(
@@ -30,12 +31,14 @@ record Heartbeat(
         LoadReport load,
         List<RoomUpdate> roomUpdates,
         List<EndpointLease> endpointLeases,
+        List<String> unreachableFollowerIds,
         @Nullable SecurityReport security) {
     Heartbeat {
         // Release 0.2.0 sends neither.
         load = Objects.requireNonNullElse(load, LoadReport.EMPTY);
         roomUpdates = Objects.requireNonNullElse(roomUpdates, List.of());
         endpointLeases = Objects.requireNonNullElse(endpointLeases, List.of());
+        unreachableFollowerIds = Objects.requireNonNullElse(unreachableFollowerIds, List.of());
     }
 
     /**

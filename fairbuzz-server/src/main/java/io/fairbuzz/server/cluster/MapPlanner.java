@@ -110,10 +110,10 @@ final class MapPlanner {
         return null;
     }
 
-    /** Returns the last lease whose only endpoint in service is that of {@code nodeId}. */
+    /** Returns the last lease whose only endpoint in service is that of {@code nodeId}, which may be restarting. */
     private @Nullable EndpointLease findDependentLease(ClusterMap map, String nodeId, List<Member> remainingMembers) {
         Member member = map.findMember(nodeId);
-        if (member == null || !member.isAvailable()) {
+        if (member == null || member.draining() || isLost(nodeId)) {
             return null;
         }
         Set<String> remainingEndpoints =
@@ -123,6 +123,10 @@ final class MapPlanner {
                         && Collections.disjoint(lease.endpoints(), remainingEndpoints))
                 .findFirst()
                 .orElse(null);
+    }
+
+    private boolean isLost(String nodeId) {
+        return heartbeats.getDownMillis(nodeId) >= config.rebuildDelay().toMillis();
     }
 
     /** Returns the change that should follow {@code base}, or null if there is none. */
@@ -141,10 +145,8 @@ final class MapPlanner {
         recordProgress(map);
         raiseProtocolVersion(map);
         balanceLoad(base, map);
-        Set<String> lostNodeIds = map.members.keySet().stream()
-                .filter(nodeId -> heartbeats.getDownMillis(nodeId)
-                        >= config.rebuildDelay().toMillis())
-                .collect(Collectors.toSet());
+        Set<String> lostNodeIds =
+                map.members.keySet().stream().filter(this::isLost).collect(Collectors.toSet());
         ReplicaPlacer placer = new ReplicaPlacer(map, random);
         placer.repairGroups(lostNodeIds, assignment -> heartbeats.findLeader(assignment) != null);
         boolean settled = heartbeats.getNowMillis() - lastMemberChangeMillis >= SETTLE_MILLIS;

@@ -149,6 +149,13 @@ final class StatusBuilder {
                     heartbeat.disk().freeBytes() >> 20,
                     heartbeat.disk().totalBytes() >> 20));
         }
+        for (String followerId : heartbeat.unreachableFollowerIds()) {
+            if (findAbsenceState(followerId) == null) {
+                risks.add(
+                        "Node %s cannot reach node %s, so a group that they share may be unable to replace its leader."
+                                .formatted(member.nodeId(), followerId));
+            }
+        }
         for (ReplicaReport report : heartbeat.replicas()) {
             if (!report.disagreeingNodes().isEmpty()) {
                 risks.add("The replica of %s on node %s differs from that on %s."

@@ -226,6 +226,7 @@ class MapPlannerTest {
                                 LoadReport.EMPTY,
                                 List.of(),
                                 List.of(),
+                                List.of(),
                                 null)))
                 .hasMessage("node.id=n2 is in use by the running node at n2:1");
     }
@@ -344,6 +345,52 @@ class MapPlannerTest {
 
     @Test
     void drainKeepsOneEndpointOfEachUnexpiredToken() {
+        PlannerFixture cluster = drainTwoOfThreeLeasedEndpoints();
+        assertThat(cluster.planner.requestDraining(cluster.map, "n3", true)).contains("no endpoint for player tokens");
+
+        cluster.wallTime = cluster.wallTime.plus(Duration.ofHours(2));
+        assertThat(cluster.planner.requestDraining(cluster.map, "n3", true)).isNull();
+        cluster.runSeconds(1);
+        assertThat(cluster.map.endpointLeases).isEmpty();
+    }
+
+    @Test
+    void drainOfATokensLastEndpointIsRefusedUntilTheNodeIsLost() {
+        PlannerFixture cluster = drainTwoOfThreeLeasedEndpoints();
+        cluster.runSeconds(20);
+        cluster.runningNodes.compute("n3", (_, member) -> member.withLive(false));
+        cluster.runSeconds(1);
+        assertThat(cluster.planner.requestDraining(cluster.map, "n3", true)).contains("no endpoint for player tokens");
+
+        cluster.runningNodes.remove("n3");
+        cluster.runSeconds(REBUILD_DELAY_SECONDS);
+        assertThat(cluster.planner.requestDraining(cluster.map, "n3", true)).contains("no endpoint for player tokens");
+
+        cluster.runSeconds(4);
+        assertThat(cluster.map.findMember("n3")).isNotNull();
+        assertThat(cluster.planner.requestDraining(cluster.map, "n3", true)).isNull();
+    }
+
+    /** Expected to fail: no node knows the expiry of a token that a host has signed, so it has no lease. */
+    @Test
+    void drainKeepsOneEndpointOfAMintedToken() {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        List<String> endpoints = cluster.map.controlEndpoints;
+        cluster.addNodes(3, Integer.MAX_VALUE, 1);
+        cluster.runSeconds(10);
+        List.of("n1", "n2", "n3").forEach(nodeId -> cluster.planner.requestDraining(cluster.map, nodeId, true));
+        cluster.runSeconds(1);
+
+        assertThat(endpoints).hasSize(3);
+        assertThatThrownBy(
+                        () -> assertThat(cluster.map.availableMembers)
+                                .map(Member::getPlayUrl)
+                                .containsAnyElementsOf(endpoints),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static PlannerFixture drainTwoOfThreeLeasedEndpoints() {
         PlannerFixture cluster = PlannerFixture.formCluster(3);
         MapCache issuer = new MapCache(0, List.of());
         issuer.acceptChanges(List.of(cluster.map.toSnapshot()));
@@ -358,12 +405,7 @@ class MapPlannerTest {
 
         assertThat(cluster.planner.requestDraining(cluster.map, "n1", true)).isNull();
         assertThat(cluster.planner.requestDraining(cluster.map, "n2", true)).isNull();
-        assertThat(cluster.planner.requestDraining(cluster.map, "n3", true)).contains("no endpoint for player tokens");
-
-        cluster.wallTime = cluster.wallTime.plus(Duration.ofHours(2));
-        assertThat(cluster.planner.requestDraining(cluster.map, "n3", true)).isNull();
-        cluster.runSeconds(1);
-        assertThat(cluster.map.endpointLeases).isEmpty();
+        return cluster;
     }
 
     @Test

@@ -108,6 +108,7 @@ class PeerProbesTest {
                 new LoadReport(true, Map.of(), Map.of(), null, logSyncMillis),
                 List.of(),
                 List.of(),
+                List.of(),
                 createSecurityReport(stampKeyFingerprint)));
     }
 }

@@ -31,6 +31,7 @@ final class PlannerFixture {
     final Map<String, Long> firstMapVersions = new HashMap<>();
     Set<String> leaderlessNodeIds = Set.of();
     List<EndpointLease> endpointLeases = List.of();
+    final Map<String, List<String>> unreachableFollowerIds = new HashMap<>();
     Instant wallTime = Instant.now();
     int logSyncMillis;
     int movedPlayerCount;
@@ -185,6 +186,7 @@ final class PlannerFixture {
                                 logSyncMillis),
                         List.of(),
                         endpointLeases,
+                        unreachableFollowerIds.getOrDefault(nodeId, List.of()),
                         null)));
     }
 
