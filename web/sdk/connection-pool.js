@@ -341,7 +341,14 @@ export class ConnectionPool {
   #handleLoss() {
     const hasFastAttempt = this.#isFastLink && this.#connections.some(({ isWelcomed }) => !isWelcomed);
     this.#preferredUntilMs = -Infinity;
-    this.#nextDialAtMs = hasFastAttempt && this.#staggerEndMs !== Infinity ? this.#staggerEndMs : -Infinity;
+    if (!hasFastAttempt || this.#staggerEndMs === Infinity) {
+      this.#nextDialAtMs = -Infinity;
+    } else if (this.#connections.some(({ isOpen, isWelcomed }) => isOpen && !isWelcomed)) {
+      // Keeps that attempt's election wait.
+      this.#nextDialAtMs = Math.max(this.#nextDialAtMs, this.#staggerEndMs);
+    } else {
+      this.#nextDialAtMs = this.#staggerEndMs;
+    }
     this.#applyPolicy();
   }
 
