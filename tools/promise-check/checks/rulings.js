@@ -2,7 +2,7 @@
 import { createHash } from 'node:crypto';
 import { isDeepStrictEqual } from 'node:util';
 import { isRetryable } from '../host.js';
-import { getFrames, getStampedAnswers, hasRanking } from './model.js';
+import { getFrames, getStampedAnswers, getVerdicts } from './model.js';
 
 /** @import {Json} from '../history.js' */
 /** @import {Check, Round} from './model.js' */
@@ -49,24 +49,42 @@ export function getSortKey({ roomId, question }, entry) {
 /** Returns the accepted answers with a qualifying choice, in order, also those past the cutoff. @param {Round} round @returns {Json[]} */
 export function getContenders(round) {
   if (round.ruling.close_reason === 'time_limit') return [];
-  const unranked = [...round.participations.values()].flatMap((participation) => {
-    const receipt = getFrames(participation, 'receipt')[0]?.frame;
-    const own = getFrames(participation, 'ruling')[0]?.frame.you;
-    const reactionUs = own?.status === 'unranked' ? own.reaction_us : receipt?.reaction_us;
-    if (!(reactionUs > round.ruling.cutoff_us)) return [];
-    const choice = getStampedAnswers(participation).find(({ frame }) => frame.reaction_us === reactionUs)?.frame.choice;
-    return round.body.correct_choices?.includes(choice) === false
-      ? []
-      : { player_id: participation.playerId, reaction_us: reactionUs };
-  });
-  unranked.sort((first, second) => (getSortKey(round, first) < getSortKey(round, second) ? -1 : 1));
+  const unranked = listAcceptedAnswers(round, false).filter(({ reaction_us }) => reaction_us > round.ruling.cutoff_us);
   return [...getQualifyingEntries(round), ...unranked];
 }
 
-/** Returns the cutoff if the answers that `isIgnored` accepts lower none. @param {Round} round @param {(put: Json, answeredAt: number) => boolean} isIgnored Receives each request that disqualifies the answer's player. */
-function computeCutoffUs(round, isIgnored) {
+/**
+ * Returns the accepted answers with a qualifying choice, in order, as far as the players' frames show them.
+ * @param {Round} round @param {boolean} includesUnknown Whether an answer without a reply or a ruling frame counts.
+ * @returns {Json[]}
+ */
+function listAcceptedAnswers(round, includesUnknown) {
+  const entries = [...round.participations.values()].flatMap((participation) => {
+    const receipt = getFrames(participation, 'receipt')[0]?.frame;
+    const own = getFrames(participation, 'ruling')[0]?.frame.you;
+    const acceptedUs = own?.status === 'unranked' ? own.reaction_us : receipt?.reaction_us;
+    let answers = getStampedAnswers(participation).map(({ frame }) => frame);
+    if (acceptedUs !== undefined) {
+      answers = [{ ...answers.find(({ reaction_us }) => reaction_us === acceptedUs), reaction_us: acceptedUs }];
+    } else if (!includesUnknown || own || getVerdicts(participation).length > 0) {
+      return [];
+    }
+    const timesUs = answers
+      .filter(({ choice }) => round.body.correct_choices?.includes(choice) ?? true)
+      .map(({ reaction_us }) => reaction_us);
+    return timesUs.length > 0 ? { player_id: participation.playerId, reaction_us: Math.min(...timesUs) } : [];
+  });
+  return entries.sort((first, second) => (getSortKey(round, first) < getSortKey(round, second) ? -1 : 1));
+}
+
+/** Returns the cutoff if the answers that `isIgnored` accepts lower none. @param {Round} round @param {boolean} includesUnknown @param {(put: Json, answeredAt: number) => boolean} isIgnored Receives each request that disqualifies the answer's player. */
+function computeCutoffUs(round, includesUnknown, isIgnored) {
   const { close_after: buzzer, answer_window_ms } = round.body;
-  const entries = getQualifyingEntries(round).filter(({ player_id }) => {
+  const answers =
+    round.ruling.close_reason === 'time_limit'
+      ? listAcceptedAnswers(round, includesUnknown)
+      : getQualifyingEntries(round);
+  const entries = answers.filter(({ player_id }) => {
     const participation = round.participations.get(player_id);
     const answeredAt = (participation && getStampedAnswers(participation)[0]?.at) ?? -Infinity;
     const route = `/disqualifications/${encodeURIComponent(player_id)}`;
@@ -195,14 +213,15 @@ export const RULING_CHECKS = [
     subject: 'cutoffs followed from the window or close_after, bounded the ranking and were never announced too low',
     run(model, expect) {
       for (const round of model.ruledRounds) {
-        if (!hasRanking(round.ruling)) continue;
+        if (round.ruling.close_reason === 'voided') continue;
         const { cutoff_us, ranking } = round.ruling;
         // An answer that raced its player's disqualification may or may not lower the cutoff.
         const expected = computeCutoffUs(
           round,
+          true,
           ({ status, at }, answeredAt) => [200, 201].includes(status) && at < answeredAt,
         );
-        const maxCutoffUs = computeCutoffUs(round, ({ startAt }) => startAt < round.rulingSeenAt);
+        const maxCutoffUs = computeCutoffUs(round, false, ({ startAt }) => startAt < round.rulingSeenAt);
         const notices = [...round.participations.values()].flatMap((participation) =>
           getFrames(participation, 'cutoff'),
         );

@@ -247,6 +247,25 @@ test('a time_limit ruling is valid only after 60 s and without a ranking', () =>
   }
 });
 
+test('the cutoff of a time_limit ruling follows from the accepted answers', () => {
+  for (const [hasReceipt, cutoff_us, expected] of [
+    [true, 200_000, 'PASS'],
+    [true, 199_999, 'FAIL'],
+    [true, 400_000, 'FAIL'],
+    [false, 200_000, 'PASS'],
+    [false, 400_000, 'PASS'],
+    [false, 400_001, 'FAIL'],
+  ]) {
+    const events = createHistory().filter(
+      ({ connectionId, frame }) => hasReceipt || connectionId !== 10 || frame?.type !== 'receipt',
+    );
+    for (const { body } of events.filter(({ path }) => path?.includes('/b/questions/1/ruling'))) {
+      Object.assign(body, { close_reason: 'time_limit', ranking: [], cutoff_us });
+    }
+    assert.equal(getVerdict(events, 'P2 cutoff'), expected);
+  }
+});
+
 test("only a fault between a gateway and its room's primary exempts a frame that falls due during it", () => {
   for (const [action, startAt, expected, primary = 'n2'] of [
     ['peer_partition', 7100, 'FAIL', 'n3'],

@@ -1,11 +1,14 @@
 package io.fairbuzz.loadtest.check;
 
+import io.fairbuzz.loadtest.history.PlayerRecord;
+import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.Ruling;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -49,18 +52,52 @@ final class RulingChecker {
                     "winner=%s ranked_count=%d, expected %s and %d"
                             .formatted(ruling.winner(), ruling.rankedCount(), expectedWinner, ranking.size()));
         }
-        if (question.reportsWallTimeLimit()) {
-            if (!ranking.isEmpty()) {
-                violations.accept(
-                        Violation.WRONG_ORDER, "close_reason is time_limit, but ranked_count=" + ranking.size());
-            }
-            return;
+        if (!question.reportsWallTimeLimit()) {
+            List<Contender> ranked = qualifying.stream()
+                    .map(entry -> new Contender(entry.playerId(), entry.reactionUs()))
+                    .toList();
+            checkCutoff(question, ranked, ranked, violations);
+        } else if (ranking.isEmpty()) {
+            checkCutoffWithoutRanking(question, violations);
+        } else {
+            violations.accept(Violation.WRONG_ORDER, "close_reason is time_limit, but ranked_count=" + ranking.size());
         }
+    }
+
+    /** Only a reply or a ruling frame shows whether an answer was accepted. */
+    private static void checkCutoffWithoutRanking(RuledQuestion question, BiConsumer<Violation, String> violations) {
+        List<Contender> accepted = new ArrayList<>();
+        List<Contender> possiblyAccepted = new ArrayList<>();
+        for (PlayerRecord player : question.room().players) {
+            RoundRecord record = player.findRound(question.record().round);
+            if (record == null || !question.rules().isQualifying(record.choice)) {
+                continue;
+            }
+            if (record.hasReceipt() || "unranked".equals(record.status)) {
+                accepted.add(new Contender(player.playerId, record.hasReceipt() ? record.acceptedUs : record.rankedUs));
+            } else if (record.answered && record.reply == null && record.status == null) {
+                long minMicros = record.conflictingUs.stream().reduce(record.reportedUs, Math::min);
+                possiblyAccepted.add(new Contender(player.playerId, minMicros));
+            }
+        }
+        possiblyAccepted.addAll(accepted);
+        checkCutoff(question, accepted, possiblyAccepted, violations);
+    }
+
+    /** {@code possiblyAccepted} includes {@code accepted}. */
+    private static void checkCutoff(
+            RuledQuestion question,
+            List<Contender> accepted,
+            List<Contender> possiblyAccepted,
+            BiConsumer<Violation, String> violations) {
+        Ruling ruling = question.ruling();
+        QuestionRules rules = question.rules();
+        List<RankingEntry> ranking = ruling.ranking();
         // An answer that raced its player's disqualification may or may not lower the cutoff.
-        long expectedCutoffMicros =
-                computeCutoffMicros(rules, qualifying, playerId -> answeredAfterDisqualification(question, playerId));
+        long expectedCutoffMicros = computeCutoffMicros(
+                rules, possiblyAccepted, playerId -> answeredAfterDisqualification(question, playerId));
         long maxCutoffMicros =
-                computeCutoffMicros(rules, qualifying, question.record().earlyDisqualifications::containsKey);
+                computeCutoffMicros(rules, accepted, question.record().earlyDisqualifications::containsKey);
         if (ruling.cutoffUs() < expectedCutoffMicros || ruling.cutoffUs() > maxCutoffMicros) {
             violations.accept(
                     Violation.WRONG_CUTOFF, "cutoff_us=" + ruling.cutoffUs() + ", expected " + expectedCutoffMicros);
@@ -78,10 +115,10 @@ final class RulingChecker {
                         .anyMatch(record -> record != null && record.inputAt > disqualifiedAt);
     }
 
-    private static long computeCutoffMicros(
-            QuestionRules rules, List<RankingEntry> entries, Predicate<String> isIgnored) {
-        List<RankingEntry> qualifying = entries.stream()
+    private static long computeCutoffMicros(QuestionRules rules, List<Contender> entries, Predicate<String> isIgnored) {
+        List<Contender> qualifying = entries.stream()
                 .filter(entry -> !isIgnored.test(entry.playerId()))
+                .sorted(Comparator.comparingLong(Contender::reactionUs))
                 .toList();
         QuestionRules.CloseAfter closeAfter = rules.closeAfter();
         if (closeAfter == null || qualifying.size() < closeAfter.answerCount()) {

@@ -295,6 +295,31 @@ class HistoryCheckerTest {
         assertThat(findings.hasFailure()).isEqualTo(expectedCount == 1);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "true, 300000, false",
+        "true, 299999, true",
+        "true, 400000, true",
+        "false, 300000, false",
+        "false, 400000, false",
+        "false, 400001, true"
+    })
+    void cutoffAtTheWallTimeLimitFollowsFromTheAcceptedAnswers(
+            boolean fastestHasReply, long cutoffMicros, boolean expectsViolation) {
+        fixture.closeReason = "time_limit";
+        fixture.question.sentAt = START_AT - 60_000_000;
+        fixture.cutoffMicros = cutoffMicros;
+        fixture.publishRuling();
+        if (!fastestHasReply) {
+            fixture.getRound("a").reply = null;
+            fixture.getRound("a").status = null;
+        }
+
+        Findings findings = checkHistory("'question': {'close_after': {'answer_count': 1, 'trailing_ms': 100}}");
+
+        assertThat(findings.violations.containsKey(Violation.WRONG_CUTOFF)).isEqualTo(expectsViolation);
+    }
+
     @Test
     void playerWhoLeftIsOwedARulingOnlyIfConnectedLongAfterIt() {
         fixture.getRound("b").rulingReadAt = 0;
