@@ -1,6 +1,7 @@
 package io.fairbuzz.core.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.NodeProtocol;
@@ -69,6 +70,19 @@ class RosterMergeTest {
             assertThat(stores.get(index).listValues(ArchiveKeys.ROSTER_MERGE_STATE, 1))
                     .isEmpty();
         }
+    }
+
+    /** Expected to fail: a departure record does not show whether the host has removed its player. */
+    @Test
+    void listsAPlayerWhomTheMigrationOfAnEarlierReleaseDropped() {
+        replicas.forEach(replica -> replica.getArchive().putDeparture(ROOM, "dropped", 1));
+        List.of(0, 1, 2).forEach(this::logRoster);
+
+        assertThat(getMerge(0).isFinished()).isTrue();
+        assertThatThrownBy(
+                        () -> assertThat(listEntries(0)).containsExactly(new RosterEntry("dropped", true, null)),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

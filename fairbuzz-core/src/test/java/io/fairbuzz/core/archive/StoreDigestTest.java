@@ -1,6 +1,7 @@
 package io.fairbuzz.core.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
@@ -135,6 +136,15 @@ class StoreDigestTest {
         assertThat(listChecksums(0)).isEqualTo(listChecksums(1));
         assertThat(StoreDigest.compute(stores.getFirst(), new byte[0]).hasFormat1Results())
                 .isTrue();
+        // Expected to fail: the log that held the follower's flag is truncated.
+        assertThatThrownBy(
+                        () -> assertThat(follower.getArchive()
+                                        .findResult(header, "p1")
+                                        .judged()
+                                        .evidence())
+                                .isEqualTo(evidence),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
     }
 
     /** Returns the page that a primary of release 0.3.0 logs. */
