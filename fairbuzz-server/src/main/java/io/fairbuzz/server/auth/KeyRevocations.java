@@ -6,13 +6,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the API keys that an invalid edit of the key file deletes, so that a typo cannot undo a revocation. */
+/** Finds the API keys that an invalid edit of the key file deletes or comments out, so that a typo cannot undo a revocation. */
 final class KeyRevocations {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|([\"\\\\/]))");
     private static final Pattern READ_ONLY_LIST =
             Pattern.compile("\"read_only_api_keys\"\\s*:\\s*\\[(?:\\s*\"(?:[^\"\\\\]|\\\\.)*+\"\\s*,?)*+");
+
+    /** Matches a string in group 1, or else a comment. A comment marker inside a word is part of an unquoted key. */
+    private static final Pattern STRING_OR_COMMENT = Pattern.compile(
+            "(\"(?:[^\"\\\\\\n]|\\\\.)*+\")|(?<![^\\s\",:\\[\\]{])(?:(?://|#|--|;).*|/\\*(?s:.*?)\\*/)");
+
+    private static final Pattern FIELD_START = Pattern.compile("(?=\"[^\"\\s]*+\"\\s*:)");
+
+    /** A key next to such a character, as in {@code "#key"}, is part of another value. */
+    private static final String VALUE_CHARACTER = "[!-~&&[^\"',:\\[\\]}]]";
 
     /** What a template renders for an unset variable. Nobody chose to delete a key. */
     private static final Pattern BLANK_API_KEYS = Pattern.compile("\"api_keys\"\\s*:\\s*\\[(?:\\s*\"\"\\s*,?)++\\s*]");
@@ -31,19 +41,38 @@ final class KeyRevocations {
             return Optional.empty();
         }
         Map<String, String> deletedKeys = new LinkedHashMap<>();
-        String writableText = decodeEscapes(READ_ONLY_LIST.matcher(invalidText).replaceAll(""));
-        addMissingKeys(deletedKeys, "api_keys", keys.apiKeys(), writableText);
-        addMissingKeys(deletedKeys, "read_only_api_keys", keys.readOnlyApiKeys(), text);
+        String activeText = STRING_OR_COMMENT.matcher(invalidText).replaceAll("$1");
+        if (!isTruncated(text, "api_keys")) {
+            String writableText = READ_ONLY_LIST.matcher(activeText).replaceAll("");
+            addMissingKeys(deletedKeys, "api_keys", keys.apiKeys(), writableText);
+        }
+        if (!isTruncated(text, "read_only_api_keys")) {
+            addMissingKeys(deletedKeys, "read_only_api_keys", keys.readOnlyApiKeys(), activeText);
+        }
         return Optional.of(deletedKeys);
     }
 
-    private static void addMissingKeys(Map<String, String> result, String field, List<String> keys, String text) {
+    /** Returns whether {@code text} ends before the list {@code field} does. */
+    private static boolean isTruncated(String text, String field) {
         int listStart = text.indexOf('"' + field + '"');
-        if (!text.contains("}") && (listStart < 0 || text.indexOf(']', listStart) < 0)) {
-            return; // The file was cut off before the end of this list.
-        }
+        return !text.contains("}") && (listStart < 0 || text.indexOf(']', listStart) < 0);
+    }
+
+    /** Returns the lists of API keys in {@code text}, or all of it if {@code field} is absent and so may be misspelled. */
+    private static String selectKeyLists(String text, String field) {
+        return text.contains('"' + field + '"')
+                ? FIELD_START
+                        .splitAsStream(text)
+                        .filter(part -> part.contains('"' + field + '"') || part.contains("\"api_keys\""))
+                        .collect(Collectors.joining())
+                : text;
+    }
+
+    private static void addMissingKeys(Map<String, String> result, String field, List<String> keys, String text) {
+        String lists = decodeEscapes(selectKeyLists(text, field));
         for (int index = 0; index < keys.size(); index++) {
-            if (!text.contains(keys.get(index))) {
+            String wholeKey = "(?<!%1$s)%2$s(?!%1$s)".formatted(VALUE_CHARACTER, Pattern.quote(keys.get(index)));
+            if (!Pattern.compile(wholeKey).matcher(lists).find()) {
                 result.put(field + "[" + index + "]", keys.get(index));
             }
         }

@@ -245,6 +245,33 @@ class ClientSecurityTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'api_keys': [\n// 'OLD',\n'KEPT']",
+                "'api_keys': ['KEPT' #,'OLD'\n]",
+                "'api_keys': [/*\n'OLD',\n*/'KEPT']",
+                "// 'api_keys': ['OLD', 'KEPT'],\n'api_keys': ['KEPT']",
+                "'api_keys': ['KEPT'], '_comment': 'was OLD'",
+                "'old_api_keys': ['OLD'], 'api_keys': ['KEPT']",
+                "'api_keys': ['#OLD', 'KEPT',]",
+                "'api_keys': [KEPT']",
+                "'api_key': ['KEPT']"
+            })
+    void revokesAnApiKeyThatIsCommentedOut(String fields) throws IOException {
+        String oldKey = keys.apiKeys().getFirst();
+        String keptKey = "a//b#c/*d".repeat(4);
+        for (String content : List.of("'api_keys': ['OLD', 'KEPT']", fields)) {
+            reloadKeys("{'version': 1,\n%s,\n'token_keys': ['%s'], 'stamp_key': '%s'}"
+                    .formatted(content, keys.tokenKeys().getFirst(), keys.stampKey())
+                    .replace('\'', '"')
+                    .replace("OLD", oldKey)
+                    .replace("KEPT", keptKey));
+        }
+        assertThat(security.hasReloadFailure()).isTrue();
+        assertThat(List.of(oldKey, keptKey)).map(security::getAccess).containsExactly(Access.PUBLIC, Access.WRITE);
+    }
+
     @Test
     void fingerprintsShowWhichKeySigns() throws IOException {
         String validText = Files.readString(keysFile);
