@@ -54,6 +54,17 @@ export class Ledger {
     return this.#cursors.get(JSON.stringify([showId, partition]));
   }
 
+  /**
+   * @param {string} showId
+   * @returns {string[]}
+   */
+  listPartitions(showId) {
+    return [...this.#cursors.keys()]
+      .map((key) => JSON.parse(key))
+      .filter(([savedShowId]) => savedShowId === showId)
+      .map(([, partition]) => partition);
+  }
+
   /** @param {Transaction} transaction */
   commitTransaction(transaction) {
     appendFileSync(this.#path, `${JSON.stringify(transaction)}\n`, { flush: true });

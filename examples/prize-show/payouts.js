@@ -16,6 +16,7 @@ export function payWinners(host, show, { ledger, reviewQueue, keySet, signal }) 
   const roomIds = new Set(ledger.roomIds.get(show.id));
   return consumeFeed(host, {
     loadCursor: (partition) => ledger.getCursor(show.id, partition),
+    listSavedPartitions: () => ledger.listPartitions(show.id),
     signal,
     async handlePage(partition, { events, cursor }) {
       const endEvents = events.filter(({ type }) => type === 'room_closed' || type === 'room_deleted');

@@ -21,6 +21,8 @@ const FATAL_STATUSES = [400, 401, 403];
  *   async. Calls are serial for one partition and concurrent for different ones.
  * @property {(partition: string) => Promise<string | null | undefined> | string | null | undefined} [loadCursor] Reads
  *   a partition's saved cursor, if any: before its first page, and after each exception from `handlePage`.
+ * @property {() => Promise<Iterable<string>> | Iterable<string>} [listSavedPartitions] Lists the partitions for which
+ *   `loadCursor` has a cursor. Without it, `onRestore` misses a partition that a restore lost before the consumer's start.
  * @property {Record<string, string> | Map<string, string>} [cursors] Initial cursors by partition, in place of
  *   `loadCursor`. Each is read even if the cluster does not list it. Other partitions are read from their start.
  * @property {AbortSignal} [signal] Stops the consumer.
@@ -50,6 +52,8 @@ class FeedConsumer {
   #host;
   #options;
   #initialCursors;
+  /** @type {string[] | undefined} */
+  #savedPartitions;
   /** @type {Map<string, {readCursor?: string, savedCursor?: string}>} Lacks a partition whose saved cursor is unknown. */
   #positions = new Map();
   #failureController = new AbortController();
@@ -64,10 +68,18 @@ class FeedConsumer {
    */
   constructor(
     host,
-    { cursors = {}, onError = warnOfError, onRestore = warnOfRestore, handlePage, loadCursor, signal },
+    {
+      cursors = {},
+      onError = warnOfError,
+      onRestore = warnOfRestore,
+      handlePage,
+      loadCursor,
+      listSavedPartitions,
+      signal,
+    },
   ) {
     this.#host = host;
-    this.#options = { onError, onRestore, handlePage, loadCursor, signal };
+    this.#options = { onError, onRestore, handlePage, loadCursor, listSavedPartitions, signal };
     this.#initialCursors = new Map(cursors instanceof Map ? cursors : Object.entries(cursors));
     // Reading from the start because of an unusable value, such as a promise, would repeat every payout.
     if (!(cursors instanceof Map) && Object.prototype.toString.call(cursors) !== '[object Object]') {
@@ -85,7 +97,11 @@ class FeedConsumer {
   async #discoverPartitions(signal) {
     const listedPartitions = await this.#host.listFeedPartitions({ signal });
     // A restored cluster does not list a partition that its backup lacks.
-    for (const partition of [...listedPartitions, ...this.#initialCursors.keys()]) {
+    this.#savedPartitions ??= [
+      ...this.#initialCursors.keys(),
+      ...((await this.#options.listSavedPartitions?.()) ?? []),
+    ];
+    for (const partition of [...listedPartitions, ...this.#savedPartitions]) {
       if (this.#loopsByPartition.has(partition)) continue;
       const loop = this.#repeatStep((loopSignal) => this.#consumePage(partition, loopSignal));
       this.#loopsByPartition.set(partition, loop);

@@ -122,11 +122,8 @@ test('rejects for a wrong API key and for unusable cursors', async (context) => 
   await assert.rejects(consumeFeed(host, { handlePage() {}, cursors }), /cursors must be/);
 });
 
-for (const [optionName, option, todo] of /** @type {[string, unknown, string | false][]} */ ([
-  ['cursors', { 7: '9' }, false],
-  ['loadCursor', () => '9', 'needs a list of the saved or the lost partitions'],
-])) {
-  test(`with ${optionName}, reports a partition that a restore lost before the start`, { todo }, async (context) => {
+for (const options of [{ cursors: { 7: '9' } }, { loadCursor: () => '9', listSavedPartitions: async () => ['7'] }]) {
+  test(`with ${Object.keys(options)[0]}, reports a partition that a restore lost before the start`, async (context) => {
     const node = await startFakeNode(context, ({ path, query }) => {
       if (path === '/v1/feeds') return { body: { partitions: ['0'] } };
       return path === '/v1/feeds/7/events' ? createProblem(410, 'not_in_backup') : createPage(query.after);
@@ -136,7 +133,7 @@ for (const [optionName, option, todo] of /** @type {[string, unknown, string | f
     const positions = [];
 
     await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key' }), {
-      [optionName]: option,
+      ...options,
       signal: controller.signal,
       onRestore(partition, cursor) {
         positions.push(`${partition}/${cursor}`);

@@ -5,6 +5,7 @@ import io.fairbuzz.protocol.host.FeedPage;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +63,14 @@ public final class FeedConsumer implements AutoCloseable {
         /** Returns the saved cursor, or null. Called before the first page, and after each failed transaction, which may have committed. */
         @Nullable
         String loadCursor(String partition) throws Exception;
+
+        /**
+         * Returns the partitions that have a saved cursor. Unless this is overridden, {@link Handler#handleRestore} misses a
+         * partition that a restore lost before the consumer's start.
+         */
+        default Collection<String> listSavedPartitions() throws Exception {
+            return Set.of();
+        }
     }
 
     @FunctionalInterface
@@ -144,7 +153,12 @@ public final class FeedConsumer implements AutoCloseable {
     }
 
     private Duration discoverPartitions(Set<String> startedPartitions) throws Exception {
-        for (String partition : client.listFeedPartitions().get()) {
+        Set<String> partitions = new HashSet<>(client.listFeedPartitions().get());
+        if (startedPartitions.isEmpty()) {
+            // A restored cluster does not list a partition that its backup lacks.
+            partitions.addAll(cursorLoader.listSavedPartitions());
+        }
+        for (String partition : partitions) {
             if (startedPartitions.add(partition)) {
                 startLoop("consume feed partition " + partition, () -> consumePage(partition));
             }

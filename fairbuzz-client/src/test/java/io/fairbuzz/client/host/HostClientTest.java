@@ -358,6 +358,41 @@ class HostClientTest {
     }
 
     @Test
+    void reportsAPartitionThatARestoreLostBeforeTheStart() throws Exception {
+        client = new HostClient(startNodes(1, exchange -> {
+            if (exchange.getRequestURI().getQuery() == null) {
+                sendJson(exchange, 200, new FeedPartitions(List.of()));
+            } else {
+                sendJson(exchange, 410, new Problem("about:blank", "Gone", 410, "not_in_backup", "detail"));
+            }
+        }));
+        BlockingQueue<String> reportedPositions = new LinkedBlockingQueue<>();
+        class Database implements FeedConsumer.CursorLoader, FeedConsumer.TransactionHandler<FeedEventPage> {
+            @Override
+            public String loadCursor(String partition) {
+                return "9";
+            }
+
+            @Override
+            public List<String> listSavedPartitions() {
+                return List.of("7");
+            }
+
+            @Override
+            public void commitPage(String partition, String previousCursor, FeedEventPage page) {}
+
+            @Override
+            public void handleRestore(String partition, String cursor) {
+                reportedPositions.add(partition + "/" + cursor);
+            }
+        }
+        Database database = new Database();
+        try (FeedConsumer unused = FeedConsumer.startEvents(client, database, database)) {
+            assertThat(reportedPositions.poll(10, TimeUnit.SECONDS)).isEqualTo("7/9");
+        }
+    }
+
+    @Test
     void reportsASecondRestoreOfAPartition() throws Exception {
         client = new HostClient(startNodes(1, exchange -> {
             String query = exchange.getRequestURI().getQuery();
