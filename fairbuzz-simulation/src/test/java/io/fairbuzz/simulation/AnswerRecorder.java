@@ -309,7 +309,7 @@ final class AnswerRecorder {
         Check.P6_CUTOFF_ECHO_IS_FLAGGED.require(
                 firstCutoffAt == Simulator.NEVER
                         || firstCutoffAt - record.promptReadAt
-                                >= question.record.ruling.ranking().getFirst().reactionUs() + MIN_CUTOFF_HOLD_MICROS,
+                                >= question.findFastestAcceptedMicros() + MIN_CUTOFF_HOLD_MICROS,
                 () -> this + " got a cutoff frame " + (firstCutoffAt - record.promptReadAt) + " us after the prompt");
         Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
                 !record.hasReceipt()
