@@ -82,6 +82,7 @@ final class PromptDelivery {
 
     void recordDisplay(long arrivedEarliest, long arrivedLatest) {
         displayed = true;
+        prober.recordProbeReply();
         if (kind == Kind.SOLE && question.getFanOutDelayMicros(sentLatest) <= DelayFlags.MAX_PROMPT_TRANSIT_MICROS) {
             prober.controlPings.limitRoundTrip(arrivedLatest - sentEarliest);
         } else if (kind != Kind.RESUMED && question.getFanOutDelayMicros(arrivedLatest) != Durations.UNKNOWN) {

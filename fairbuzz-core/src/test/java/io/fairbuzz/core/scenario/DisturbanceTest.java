@@ -30,6 +30,26 @@ class DisturbanceTest {
         assertWinOn(expectsClose ? shard.joinPlayer(shard.gatewayA, "fastest") : fastest);
     }
 
+    /** No handshake can finish, although answers and passes still arrive. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostPlayerIsAwaitedWhileEveryDownlinkIsStalled(boolean sendsPasses) {
+        shard.advanceMillis(5000);
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        other.silent = true;
+        for (int elapsedMillis = 0; elapsedMillis < 12_000; elapsedMillis += 500) {
+            shard.advanceMillis(500);
+            if (sendsPasses) {
+                other.session.onPass(1, shard.now, shard.now);
+            } else {
+                other.sendAnswer(300);
+            }
+        }
+
+        assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));
+    }
+
     @Test
     void roomWaitsWhileNoEndpointHasAnyConnection() {
         openQuestionAndAnswer();
