@@ -1,4 +1,4 @@
-# `recover` commits a survivor's uncommitted entries (open)
+# `recover` committed a survivor's uncommitted entries
 
 **Found by** a model tester of the fixes to recovery.
 
@@ -6,14 +6,30 @@
 different results, and were then lost. After `recover`, the survivor served its own ruling with another winner, and 404 for
 a published ruling of the room that it took for closed.
 
-**Cause.** The reset continues from the survivor's whole log. `MarkHistoryLoss` follows those entries, and discards only what is still open.
+**Cause.** The reset continued from the survivor's whole log. `MarkHistoryLoss` followed those entries, and discarded only what was still open.
 
-**Status.** Not fixed, and no fix was tried, for lack of time.
+**Fix.** The entries after the last known commit index may or may not have been published, so they can be neither served nor denied.
+`HistoryReset` states the highest commit index of the survivors, and no replica applies a later entry of the earlier history. The affected
+rooms are then open at `MarkHistoryLoss`, and get 503 `data_may_be_lost`. The command prints the number of such entries.
 
-**Design.** The entries after the last known commit index may or may not have been published, so they can be neither served nor denied.
-Each replica stores a lower bound of its commit index with its log, and reports it. `HistoryReset` takes the highest one as its base, and
-the survivors truncate their logs to it before they advance their terms. The affected rooms are then open at `MarkHistoryLoss`, and
-get 503 `data_may_be_lost`. The truncation must survive a crash and keep the last membership. It hides published rulings after the
-bound, so the removed entries should be saved for the operator.
+SOFAJRaft forgets the commit index at a restart, so `CommitTracker` restores a lower bound from a file that is written 20 ms after a
+commit, and never synced. A disk of 0.3.0 lacks the file, and a power loss can outdate it. The log then proves its last checkpoint
+but one, because a leader appends a checkpoint only after it has applied the previous one.
 
-**Test.** `ReplicaRecoveryTest.overrideDoesNotApplyAnUncommittedEntry`, expected to fail.
+**Rejected without a trial.**
+
+- Truncating the logs needs the library's private state, must survive a crash, and can remove the last membership. Skipping needs only
+  that a replica knows the reset before it gets an entry, which [a frozen node](recover-readmits-frozen-node.md) requires anyway.
+- Trusting the tail of a follower of three. A leader sends an entry before its own write, so it can restart without it.
+- Saving the entries in a file would keep data beyond an erasure.
+
+**Cost.** A published ruling that a survivor holds gets 503 if its commit had not reached that survivor: one heartbeat, 20 ms more after
+a kill, and about the last 10 s of writes without the file. A busy replica writes 24 bytes up to 50 times a second, in the background.
+
+**Limit.** The best log is assumed to hold what any survivor knows to be committed. By reasoning, that fails if a survivor learned of
+the commit of an old term's entry, got no entry of the committing term, and another survivor has a rival entry of a term between the two.
+
+**Result.** On real processes, a cut-off primary logged a room's close. A later, lost ruling read as 404 on all three nodes before the
+fix, and as 503 after it.
+
+**Tests.** `ReplicaRecoveryTest`: `overrideDoesNotApplyAnUncommittedEntry`, `overrideWithoutACommitFileKeepsTheEntriesThatCheckpointsProve`.

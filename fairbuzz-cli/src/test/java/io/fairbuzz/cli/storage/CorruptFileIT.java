@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Tag;
@@ -25,6 +26,15 @@ class CorruptFileIT {
 
     @Test
     void bitFlipInAnyFileStopsTheNodeOrChangesNoResponse() throws Exception {
+        checkBitFlips(file -> !file.endsWith("commit-v1"));
+    }
+
+    @Test
+    void bitFlipInACommitFileChangesNoResponse() throws Exception {
+        checkBitFlips(file -> file.endsWith("commit-v1"));
+    }
+
+    private void checkBitFlips(Predicate<Path> isSelected) throws Exception {
         StoredFixture fixture = new StoredFixture("release-0.1.0");
         Path data = fixture.extractCluster(directory);
         LocalClusterOptions options = LocalClusterOptions.of(directory, 1);
@@ -34,12 +44,13 @@ class CorruptFileIT {
         assertThat(files)
                 .map(file -> file.getFileName().toString())
                 .contains("node-id", "owner", "vote-v2", "members-v2", "__raft_snapshot_meta", "CURRENT");
+        assertThat(files).anyMatch(isSelected);
 
-        for (Path file : files) {
+        for (Path file : files.stream().filter(isSelected).toList()) {
             FileUtils.copyDirectory(original.toFile(), data.toFile());
             flipBit(data.resolve(file));
             Path log = Files.writeString(data.resolveSibling("node.log"), "");
-            if (file.endsWith("cluster-map.json.gz")) {
+            if (file.endsWith("cluster-map.json.gz") || file.endsWith("commit-v1")) {
                 try (var cluster = LocalCluster.start(options);
                         var client = StoredFixture.connectClient(cluster)) {
                     fixture.assertSameResponses(client);

@@ -64,30 +64,44 @@ public record RecoveryPlan(
                     + ", which must run a replica and be in --peers, or be declared lost");
         }
 
-        HistoryReset reset = null;
-        if (memberSets.stream().anyMatch(memberSet -> mayHaveLostEntries(memberSet, reports, lostNodes, hasLeader))) {
-            long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
-            reset = new HistoryReset(best.lastLogPosition(), maxTerm + ResetEpochs.LENGTH);
-        }
         if (quorumLost) {
             // A replica that was being added or removed can hold more than any surviving member.
             survivors.add(best.nodeId());
+        }
+        List<String> survivorList = List.copyOf(survivors);
+        HistoryReset reset = null;
+        if (memberSets.stream().anyMatch(memberSet -> mayHaveLostEntries(memberSet, reports, lostNodes, hasLeader))) {
+            long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
+            long commitIndex =
+                    reports.stream().mapToLong(ReplicaReport::commitIndex).max().orElseThrow();
+            reset = new HistoryReset(best.lastLogPosition(), commitIndex, maxTerm + ResetEpochs.LENGTH, survivorList);
         }
         Set<String> unlistedNodes = new TreeSet<>(reset == null && !quorumLost ? waitingNodes : survivors);
         unlistedNodes.removeAll(peerNodes);
         if (!unlistedNodes.isEmpty()) {
             return createRefusal("--peers lacks the running members " + unlistedNodes);
         }
-        List<String> survivorList = List.copyOf(survivors);
         if (quorumLost) {
             return new RecoveryPlan(
-                    true, "had lost its quorum; its members are now " + survivors, survivorList, survivorList, reset);
+                    true,
+                    "had lost its quorum; its members are now " + survivors + describeSkippedEntries(reset),
+                    survivorList,
+                    survivorList,
+                    reset);
         }
         String description = reset == null
                 ? "continues without waiting for " + lostNodes
                 : "had lost a majority of its disks, or cannot prove them current; it continues from the log of "
-                        + best.nodeId();
+                        + best.nodeId() + describeSkippedEntries(reset);
         return new RecoveryPlan(true, description, survivorList, List.of(), reset);
+    }
+
+    private static String describeSkippedEntries(@Nullable HistoryReset reset) {
+        long entryCount = reset == null ? 0 : reset.basePosition().index() - reset.commitIndex();
+        return entryCount <= 0
+                ? ""
+                : ". No survivor knows whether its last " + entryCount
+                        + " log entries were published, so they count as lost";
     }
 
     /** Returns whether a quorum of {@code memberSet} may have committed an entry that no reported log holds. */

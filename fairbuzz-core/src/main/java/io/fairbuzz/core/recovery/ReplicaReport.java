@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param wiped whether the replica began with an empty disk, and has yet to reach the log that it may have acknowledged
  * @param resets the resets in this replica's history; null from a release before 0.4.0
  * @param incarnations null from a release before 0.4.0
+ * @param commitIndex a lower bound of the committed part of this log; 0 from a release before 0.4.0
  */
 public record ReplicaReport(
         String nodeId,
@@ -29,7 +30,8 @@ public record ReplicaReport(
         Stage stage,
         boolean wiped,
         List<HistoryReset> resets,
-        Incarnations incarnations) {
+        Incarnations incarnations,
+        long commitIndex) {
     public ReplicaReport {
         resets = Objects.requireNonNullElse(resets, List.of());
         incarnations = Objects.requireNonNullElse(incarnations, Incarnations.NONE);
@@ -58,7 +60,8 @@ public record ReplicaReport(
                 stage,
                 false,
                 List.of(),
-                Incarnations.NONE);
+                Incarnations.NONE,
+                0);
     }
 
     /** Returns whether this log may hold committed entries that a reset has excluded from the history of {@code other}. */
@@ -67,8 +70,6 @@ public record ReplicaReport(
                 .anyMatch(reset -> !other.resets.contains(reset) && lastLogPosition.term() >= reset.term());
         return other.resets.stream()
                 .filter(reset -> !resets.contains(reset))
-                .anyMatch(reset -> hasSeparateHistory
-                        || (lastLogPosition.compareTo(reset.basePosition()) > 0
-                                && lastLogPosition.term() < reset.term()));
+                .anyMatch(reset -> hasSeparateHistory || reset.discardsEntriesOf(this));
     }
 }

@@ -204,7 +204,8 @@ class RecoveryRuleTest {
                         Stage.RECOVERED,
                         false,
                         List.of(),
-                        new Incarnations(1, Map.of("a", seenIncarnation))))
+                        new Incarnations(1, Map.of("a", seenIncarnation)),
+                        0))
                 .toList();
 
         assertThat(rule.evaluateRound(createReport("a", 5, members), reports, earlierVotesExpired))

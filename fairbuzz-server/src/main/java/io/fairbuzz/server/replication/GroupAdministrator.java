@@ -22,13 +22,20 @@ final class GroupAdministrator {
     private final RaftNode node;
     private final ReplicationContext context;
     private final StateMachineDriver driver;
+    private final ReplicaRecovery recovery;
     private final Executor replicaExecutor;
     private @Nullable StatusFuture currentOperation;
 
-    GroupAdministrator(RaftNode node, ReplicationContext context, StateMachineDriver driver, Executor replicaExecutor) {
+    GroupAdministrator(
+            RaftNode node,
+            ReplicationContext context,
+            StateMachineDriver driver,
+            ReplicaRecovery recovery,
+            Executor replicaExecutor) {
         this.node = node;
         this.context = context;
         this.driver = driver;
+        this.recovery = recovery;
         this.replicaExecutor = replicaExecutor;
     }
 
@@ -37,7 +44,8 @@ final class GroupAdministrator {
             List<String> currentMembers = node.readState().members();
             CompletableFuture<?>[] addedMembersReady = members.stream()
                     .filter(nodeId -> !currentMembers.contains(nodeId))
-                    .map(nodeId -> waitForReport(nodeId, report -> report.stage() != Stage.COLLECTING))
+                    .map(nodeId -> waitForReport(
+                            nodeId, report -> report.stage() != Stage.COLLECTING && recovery.hasSameResets(report)))
                     .toArray(CompletableFuture[]::new);
             continueAfter(CompletableFuture.allOf(addedMembersReady), operation, () -> {
                 node.changePeers(RaftNode.createConfiguration(members), operation);

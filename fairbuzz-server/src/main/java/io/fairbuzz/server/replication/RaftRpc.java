@@ -53,6 +53,21 @@ record RaftRpc(String groupId, Message message) {
         }
     }
 
+    /** Returns the term that the receiver of {@code message} may adopt, or 0. */
+    static long getTerm(Message message) {
+        return switch (message) {
+            case AppendEntriesRequest request -> request.getTerm();
+            case AppendEntriesResponse response -> response.getTerm();
+            case RequestVoteRequest request -> request.getTerm();
+            case RequestVoteResponse response -> response.getTerm();
+            case TimeoutNowRequest request -> request.getTerm();
+            case TimeoutNowResponse response -> response.getTerm();
+            case InstallSnapshotRequest request -> request.getTerm();
+            case InstallSnapshotResponse response -> response.getTerm();
+            default -> 0;
+        };
+    }
+
     static ErrorResponse createError(RaftError error, String description) {
         return ErrorResponse.newBuilder()
                 .setErrorCode(error.getNumber())

@@ -6,6 +6,7 @@ import io.fairbuzz.server.storage.ChecksummedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class RecoveryFile {
         return required == null ? lastLogPosition.equals(LogPosition.EMPTY) : lastLogPosition.compareTo(required) < 0;
     }
 
+    /** Returns the resets in the order of their terms. */
     List<HistoryReset> getResets() {
         return content.resets();
     }
@@ -42,6 +44,7 @@ final class RecoveryFile {
                 content.requiredPosition(),
                 Stream.concat(content.resets().stream(), resets.stream())
                         .distinct()
+                        .sorted(Comparator.comparingLong(HistoryReset::term))
                         .toList()));
     }
 

@@ -48,6 +48,10 @@ public record ReplicaDirectory(Path path) {
         return path.resolve("recovery-v1");
     }
 
+    Path getCommitFile() {
+        return path.resolve("commit-v1");
+    }
+
     Path getFormedFile() {
         return path.resolve("formed");
     }

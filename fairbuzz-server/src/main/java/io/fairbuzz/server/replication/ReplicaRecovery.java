@@ -1,6 +1,8 @@
 package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.Status;
+import com.google.protobuf.Message;
+import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.recovery.HistoryReset;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.core.recovery.RecoveryPlan;
@@ -10,7 +12,9 @@ import io.fairbuzz.core.recovery.Stage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -36,15 +40,19 @@ final class ReplicaRecovery {
     private final MemberHistory history;
     private final RecoveryFile recoveryFile;
     private final ReplicaWatermark watermark;
+    private final CommitTracker commitTracker;
     private final ReadConfirmer readConfirmer;
     private final Executor replicaExecutor;
     private final RecoveryRule rule;
     private final long startNanos = System.nanoTime();
 
+    /** The nodes whose resets {@link #admitMessage} is requesting. */
+    private final Set<String> pendingResetSources = ConcurrentHashMap.newKeySet();
+
     /** Trails the rule's stage until the adopted term is durable. */
     private volatile Stage stage = Stage.COLLECTING;
 
-    /** Set once, while {@link Stage#COLLECTING}, which then never ends. */
+    /** Set once. The stage is then {@link Stage#COLLECTING} until the replica closes. */
     private volatile @Nullable String exclusionReason;
 
     private long nextWarningMillis = WARNING_INTERVAL_MILLIS;
@@ -55,6 +63,7 @@ final class ReplicaRecovery {
             List<String> initialMembers,
             ReplicaDirectory directory,
             ReplicaWatermark watermark,
+            CommitTracker commitTracker,
             ReadConfirmer readConfirmer,
             Executor replicaExecutor)
             throws IOException {
@@ -64,6 +73,7 @@ final class ReplicaRecovery {
         history = new MemberHistory(directory.getMembersFile());
         recoveryFile = new RecoveryFile(directory.getRecoveryFile());
         this.watermark = watermark;
+        this.commitTracker = commitTracker;
         this.readConfirmer = readConfirmer;
         this.replicaExecutor = replicaExecutor;
         localNodeId = context.transport().getLocalNodeId();
@@ -80,6 +90,7 @@ final class ReplicaRecovery {
         synchronized (rule) {
             rule.setPreviousIncarnations(watermark.verifyDisk(state.term(), state.lastLogPosition()));
         }
+        advanceToResetTerm();
         evaluateRound(List.of(), false);
 
         replicaExecutor.execute(this::runRound);
@@ -99,7 +110,54 @@ final class ReplicaRecovery {
     }
 
     boolean canSupportCandidate(LogPosition position) {
+        List<HistoryReset> resets = recoveryFile.getResets();
+        // Nodes that were declared lost may still be a quorum of the members in their own logs.
+        if (!resets.isEmpty()
+                && position.term() < resets.getLast().term()
+                && !resets.getLast().survivors().contains(localNodeId)) {
+            return false;
+        }
         return stage != Stage.COLLECTING && readRule(current -> current.canSupportCandidate(position));
+    }
+
+    /** See {@link HistoryReset#skipsEntry}. */
+    boolean skipsEntry(long term, long index) {
+        for (HistoryReset reset : recoveryFile.getResets()) {
+            if (reset.skipsEntry(term, index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean hasSameResets(ReplicaReport report) {
+        return report.resets().equals(recoveryFile.getResets());
+    }
+
+    /** Returns false if this replica is excluded, or if {@code message} follows an unknown reset, which it then requests. Does not block. */
+    boolean admitMessage(String fromNodeId, Message message) {
+        if (exclusionReason != null) {
+            return false;
+        }
+        if (ResetEpochs.getEpoch(RaftRpc.getTerm(message)) <= ResetEpochs.getEpoch(getResetTerm())) {
+            return true;
+        }
+        if (pendingResetSources.add(fromNodeId)) {
+            collectReports(List.of(fromNodeId))
+                    .thenAcceptAsync(this::adoptResets, replicaExecutor)
+                    .whenComplete((_, _) -> pendingResetSources.remove(fromNodeId));
+        }
+        return false;
+    }
+
+    private long getResetTerm() {
+        List<HistoryReset> resets = recoveryFile.getResets();
+        return resets.isEmpty() ? 0 : resets.getLast().term();
+    }
+
+    /** A replica that skips the later entries of the earlier history must accept none. */
+    private void advanceToResetTerm() {
+        node.advanceTerm(getResetTerm());
     }
 
     void addNodeToAsk(String nodeId) {
@@ -149,7 +207,8 @@ final class ReplicaRecovery {
                 stage,
                 recoveryFile.isWiped(state.lastLogPosition()),
                 recoveryFile.getResets(),
-                watermark.getIncarnations());
+                watermark.getIncarnations(),
+                commitTracker.getCommitIndex());
     }
 
     private void runRound() {
@@ -185,10 +244,10 @@ final class ReplicaRecovery {
     }
 
     private void evaluateRound(List<ReplicaReport> reports, boolean earlierVotesExpired) {
-        ReplicaReport local = createReport();
-        if (exclusionReason != null || !adoptResets(local, reports)) {
+        if (!adoptResets(reports)) {
             return;
         }
+        ReplicaReport local = createReport();
         reports.stream()
                 .filter(report -> !report.nodeId().equals(localNodeId))
                 .forEach(report -> watermark.recordPeerReport(
@@ -213,29 +272,54 @@ final class ReplicaRecovery {
         }
     }
 
-    /** Returns false if joining the history of {@code reports} could overwrite committed entries. */
-    private boolean adoptResets(ReplicaReport local, List<ReplicaReport> reports) {
-        for (ReplicaReport report : reports) {
-            if (local.hasEntriesDiscardedBy(report)) {
-                String message = "groupId=" + node.getGroupId() + " was recovered on node " + report.nodeId()
-                        + " without this replica, which may hold the only copy of some rulings. Keep this data directory,"
-                        + " and start the node with an empty one";
-                if (stage == Stage.COLLECTING) {
-                    LOG.error("{}", message);
-                    exclusionReason = message;
-                    return false;
-                }
-                // The replica already accepts entries.
-                context.onFatalError()
-                        .accept(
-                                message,
-                                new ReplicationException("lastLogPosition=" + local.lastLogPosition()
-                                        + " is outside resets=" + report.resets()));
-                return false;
-            }
+    /** Returns false, and excludes this replica, if joining the history of {@code reports} could overwrite committed entries. */
+    private boolean adoptResets(List<ReplicaReport> reports) {
+        if (exclusionReason != null) {
+            return false;
         }
-        reports.forEach(report -> writeOrHalt(() -> recoveryFile.addResets(report.resets())));
-        return true;
+        List<HistoryReset> resets = listResets(reports);
+        return recoveryFile.getResets().containsAll(resets)
+                || node.callExclusively(() -> {
+                    ReplicaReport local = createReport();
+                    for (ReplicaReport report : reports) {
+                        if (local.hasEntriesDiscardedBy(report)) {
+                            excludeReplica(report.nodeId(), local.term());
+                            return false;
+                        }
+                    }
+                    storeResets(resets, local);
+                    return true;
+                });
+    }
+
+    private static List<HistoryReset> listResets(List<ReplicaReport> reports) {
+        return reports.stream().flatMap(report -> report.resets().stream()).toList();
+    }
+
+    /** Requires that the node's lock has been held since {@code local} was created. */
+    private void storeResets(List<HistoryReset> resets, ReplicaReport local) {
+        writeOrHalt(() -> recoveryFile.addResets(resets));
+        advanceToResetTerm();
+        // A leader commits without that lock. The next start replays the log without the skipped entries.
+        if (commitTracker.getCommitIndex() > local.commitIndex()) {
+            context.onFatalError()
+                    .accept(
+                            "groupId=" + node.getGroupId() + " may have applied an entry that a recovery skips",
+                            new ReplicationException(
+                                    "commitIndex=" + local.commitIndex() + " has advanced during resets=" + resets));
+        }
+    }
+
+    private void excludeReplica(String recoveredNodeId, long term) {
+        String message = "groupId=" + node.getGroupId() + " was recovered on node " + recoveredNodeId
+                + " without this replica, which may hold the only copy of some rulings. Keep this data directory,"
+                + " and start the node with an empty one";
+        LOG.error("{}", message);
+        synchronized (rule) {
+            stage = Stage.COLLECTING;
+            exclusionReason = message;
+        }
+        node.endLeadership(term, message);
     }
 
     private void startCatchingUp(boolean wiped) {
@@ -276,22 +360,27 @@ final class ReplicaRecovery {
 
     private void applyPlan(RecoveryPlan plan, List<ReplicaReport> reports, List<String> lostNodes) {
         HistoryReset reset = plan.reset();
-        if (reset != null) {
-            if (node.getLastLogPosition().compareTo(reset.basePosition()) > 0
-                    && node.getLastLogPosition().term() < reset.term()) {
+        if (reset != null && !recoveryFile.getResets().contains(reset)) {
+            boolean stored = node.callExclusively(() -> {
+                ReplicaReport local = createReport();
+                if (reset.discardsEntriesOf(local)) {
+                    return false;
+                }
+                storeResets(
+                        Stream.concat(listResets(reports).stream(), Stream.of(reset))
+                                .toList(),
+                        local);
+                return true;
+            });
+            if (!stored) {
                 throw new ReplicationException(
                         "the log of groupId=" + node.getGroupId() + " has grown since its report");
             }
-            reports.forEach(report -> writeOrHalt(() -> recoveryFile.addResets(report.resets())));
-            writeOrHalt(() -> recoveryFile.addResets(List.of(reset)));
         }
         if (!plan.survivors().contains(localNodeId)) {
             return;
         }
         LOG.warn("groupId={} is recovered by an operator: {}", node.getGroupId(), plan.description());
-        if (reset != null) {
-            node.advanceTerm(reset.term());
-        }
         synchronized (rule) {
             rule.declareLost(lostNodes);
         }

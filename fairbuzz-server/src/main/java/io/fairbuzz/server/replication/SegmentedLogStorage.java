@@ -56,6 +56,7 @@ final class SegmentedLogStorage implements LogStorage {
     /** A status query may still read the last term of a closed replica. */
     private volatile boolean closed;
 
+    private Consumer<LogEntry> loadListener = _ -> {};
     private Consumer<LogPosition> appendListener = _ -> {};
     /** The first appended entry after this index starts a segment. */
     private final AtomicLong segmentEndIndex = new AtomicLong(Long.MAX_VALUE);
@@ -76,6 +77,11 @@ final class SegmentedLogStorage implements LogStorage {
     void setExpectedState(long snapshotIndex, long storedTerm) {
         maxFirstIndex = snapshotIndex + 1;
         maxUntaggedTerm = storedTerm == 0 ? Long.MAX_VALUE : storedTerm;
+    }
+
+    /** {@code listener} receives each entry that {@link #init} finds, in order. */
+    void setLoadListener(Consumer<LogEntry> listener) {
+        loadListener = listener;
     }
 
     /** {@code listener} receives the end of each durable batch before that is acknowledged. */
@@ -111,6 +117,7 @@ final class SegmentedLogStorage implements LogStorage {
         LogSegment segment = LogSegment.open(file, isLast, payload -> {
             LogEntry entry = V2Decoder.INSTANCE.decode(payload);
             registerConfiguration(entry, options);
+            loadListener.accept(entry);
             lastTerm.set(entry.getId().getTerm());
             OwnerTag.findTag(payload).ifPresent(tags::add);
         });

@@ -39,6 +39,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final ReplicatedStateMachine stateMachine;
     private final ReplicationContext context;
     private final ReplicaRecovery recovery;
+    private final CommitTracker commitTracker;
     private final RaftRequestSender requestSender;
     private final RunningDigest digest;
     private final OwnerTag ownerTag;
@@ -58,6 +59,7 @@ final class StateMachineDriver extends StateMachineAdapter {
             ReplicatedStateMachine stateMachine,
             ReplicationContext context,
             ReplicaRecovery recovery,
+            CommitTracker commitTracker,
             RaftRequestSender requestSender,
             RunningDigest digest,
             OwnerTag ownerTag,
@@ -67,6 +69,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         this.stateMachine = stateMachine;
         this.context = context;
         this.recovery = recovery;
+        this.commitTracker = commitTracker;
         this.requestSender = requestSender;
         this.digest = digest;
         this.ownerTag = ownerTag;
@@ -98,7 +101,10 @@ final class StateMachineDriver extends StateMachineAdapter {
     @Override
     public void onApply(Iterator entries) {
         while (entries.hasNext()) {
-            byte[] data = convertToArray(entries.getData());
+            commitTracker.recordCommit(entries.getTerm(), entries.getIndex());
+            byte[] data = recovery.skipsEntry(entries.getTerm(), entries.getIndex())
+                    ? new byte[0]
+                    : convertToArray(entries.getData());
             if (!isInternalEntry(data)) {
                 runOrHalt("apply an entry", () -> stateMachine.apply(entries.getIndex(), entries.getTerm(), data));
                 digest.addEntry(entries.getIndex(), data);
@@ -132,6 +138,14 @@ final class StateMachineDriver extends StateMachineAdapter {
                         STORE_CHECKPOINT_PREFIX.length);
     }
 
+    static boolean isCheckpoint(@Nullable ByteBuffer data) {
+        return data != null
+                && data.hasRemaining()
+                && isInternalEntry(convertToArray(
+                        data.slice(data.position(), Math.min(data.remaining(), STORE_CHECKPOINT_PREFIX.length))));
+    }
+
+    /** {@link CommitTracker} requires that the previous checkpoint has been applied. */
     private void scheduleCheckpoint() {
         Leadership current = leadership;
         if (current != null && !checkpointScheduled) {

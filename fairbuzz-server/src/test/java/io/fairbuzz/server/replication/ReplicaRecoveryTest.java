@@ -234,23 +234,97 @@ class ReplicaRecoveryTest {
         assertThat(group.waitForLeader().log().getLeaderTerm()).isGreaterThanOrEqualTo(ResetEpochs.LENGTH);
     }
 
-    /** Expected to fail: the lost majority may have replaced the entry, but it is applied like a committed one. */
-    @Test
-    void overrideDoesNotApplyAnUncommittedEntry() {
+    /** The lost majority may have replaced the entry. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overrideDoesNotApplyAnUncommittedEntry(boolean restartsSurvivor) {
         String survivor = appendUnreplicatedEntry("unpublished:");
-        String[] lostNodes =
-                MEMBERS.stream().filter(nodeId -> !nodeId.equals(survivor)).toArray(String[]::new);
+        String[] lostNodes = listOtherMembers(survivor);
         group.killNodes(lostNodes);
+        group.interceptor = null;
+        if (restartsSurvivor) {
+            group.killNodes(survivor);
+            group.startNode(survivor, MEMBERS);
+        }
         TestGroup.waitUntil(
                 "the leader steps down", () -> group.getReplica(survivor).log().getLeader() == null);
 
-        group.declareLost(survivor, lostNodes);
+        assertThat(group.declareLost(survivor, lostNodes))
+                .singleElement()
+                .asString()
+                .contains("count as lost");
 
-        List<String> entries = group.readEntries(survivor);
-        assertThatThrownBy(
-                        () -> assertThat(entries).doesNotContain("unpublished:" + survivor),
-                        "the known issue is fixed; call the assertion directly")
-                .isInstanceOf(AssertionError.class);
+        assertThat(group.readEntries(survivor)).containsExactly("question");
+        group.killNodes(survivor);
+        group.startNode(survivor, MEMBERS);
+        assertThat(group.readEntries(survivor)).as("after a replay").containsExactly("question");
+        group.startNode("d", List.of(survivor, "d"));
+        group.changeMembers(List.of(survivor, "d"));
+        group.commitEntry("next question");
+        assertThat(group.readEntries("d")).containsExactly("question", "next question");
+    }
+
+    @Test
+    void overrideWithoutACommitFileKeepsTheEntriesThatCheckpointsProve() throws IOException {
+        for (int index = 0; index < 2; index++) {
+            String leader = group.waitForLeader().getNodeId();
+            group.killNodes(leader);
+            group.commitEntry("ruling " + index);
+            group.startNode(leader, MEMBERS);
+            MEMBERS.forEach(group::readEntries);
+        }
+        group.killNodes("a", "b", "c");
+        Files.writeString(new ReplicaDirectory(group.getDirectory("c")).getCommitFile(), "damaged");
+        group.startNode("c", MEMBERS);
+
+        group.declareLost("c", "a", "b");
+
+        assertThat(group.readEntries("c")).startsWith("question");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runningNodesThatWereDeclaredLostRejoinOnlyWithoutDiscardedEntries(boolean hasDiscardedEntry) throws Exception {
+        group.killNodes("c");
+        if (hasDiscardedEntry) {
+            group.commitEntry("ruling");
+            List.of("a", "b").forEach(group::readEntries);
+        }
+        group.interceptor = (_, _) -> new CompletableFuture<>();
+        TestGroup.waitUntil("the leader steps down", () -> group.findLeader().isEmpty());
+        group.isolatedNodeId = "c";
+        group.startNode("c", MEMBERS);
+        group.declareLost("c", "a", "b");
+        group.commitEntry("next question");
+
+        group.isolatedNodeId = null;
+        group.interceptor = null;
+
+        for (String nodeId : List.of("a", "b")) {
+            ReplicatedLog log = group.getReplica(nodeId).log();
+            TestGroup.waitUntil(
+                    nodeId + " learns of the reset",
+                    () -> log.getExclusionReason() != null || log.getStatus().term() >= ResetEpochs.LENGTH);
+        }
+        Thread.sleep(7 * ELECTION_TIMEOUT_MILLIS);
+        for (String nodeId : List.of("a", "b")) {
+            ReplicatedLog log = group.getReplica(nodeId).log();
+            assertThat(group.getReplica(nodeId).stateMachine().leaderTerm).isZero();
+            if (hasDiscardedEntry) {
+                assertThat(log.getExclusionReason()).isNotNull();
+                assertThat(log.confirmRead()).isCompletedExceptionally();
+            }
+        }
+        // An election or a checkpoint after the end of c also leaves a discarded entry.
+        if (group.getReplica("a").log().getExclusionReason() == null) {
+            group.changeMembers(List.of("c", "a"));
+            assertThat(group.readEntries("a")).containsExactly("question", "next question");
+        }
+        assertThat(group.readEntries("c")).containsExactly("question", "next question");
+    }
+
+    private static String[] listOtherMembers(String nodeId) {
+        return MEMBERS.stream().filter(member -> !member.equals(nodeId)).toArray(String[]::new);
     }
 
     /** Appends {@code prefix} plus the leader's ID, drops all Raft requests from that entry on, and returns the ID. */
@@ -283,7 +357,9 @@ class ReplicaRecoveryTest {
         TestGroup.waitUntil("c has no leader", () -> group.getReplica("c").log().getLeader() == null);
 
         assertThat(group.declareLost("c", "a", "b"))
-                .containsExactly("test: had lost its quorum; its members are now [c]");
+                .singleElement()
+                .asString()
+                .startsWith("test: had lost its quorum; its members are now [c]");
         List<String> newMembers = List.of("c", "d", "e");
         group.startNode("d", MEMBERS);
         group.startNode("e", newMembers);
@@ -326,7 +402,9 @@ class ReplicaRecoveryTest {
         group.startNode("d", List.of("a", "b", "d"));
 
         assertThat(group.recoverGroup(List.of("c", "d"), "a", "b"))
-                .containsExactly("test: had lost its quorum; its members are now [d]");
+                .singleElement()
+                .asString()
+                .startsWith("test: had lost its quorum; its members are now [d]");
 
         assertThat(group.readEntries("d")).containsExactly("question", "ruling");
         assertThat(group.getReplica("c").log().isRecovering()).isTrue();
@@ -361,9 +439,12 @@ class ReplicaRecoveryTest {
 
         assertThat(group.applyOverride(List.of("c", "d"), "a", "b"))
                 .satisfiesExactly(
-                        outcome -> assertThat(outcome)
-                                .isEqualTo(new RecoveryOverride.Outcome(
-                                        "test", true, "had lost its quorum; its members are now [c]")),
+                        outcome -> {
+                            assertThat(outcome.groupId()).isEqualTo("test");
+                            assertThat(outcome.description())
+                                    .startsWith("had lost its quorum; its members are now [c]");
+                            assertThat(outcome.succeeded()).isTrue();
+                        },
                         outcome -> {
                             assertThat(outcome.groupId()).isEqualTo("other");
                             assertThat(outcome.description()).startsWith("NOT recovered");

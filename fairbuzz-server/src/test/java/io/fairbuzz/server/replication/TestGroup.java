@@ -56,8 +56,8 @@ final class TestGroup implements AutoCloseable {
     /** Takes a Raft request and its receiver's node ID, and returns the response, or null to send the request. */
     volatile BiFunction<String, Message, CompletableFuture<Message>> interceptor;
 
-    /** These nodes cannot open a connection to each other. */
-    volatile Set<String> unlinkedNodeIds = Set.of();
+    /** No connection can be opened between this node and another. */
+    volatile String isolatedNodeId;
 
     private final Path root;
     private final ReplicationOptions options;
@@ -96,7 +96,7 @@ final class TestGroup implements AutoCloseable {
         MeterRegistry meters = new SimpleMeterRegistry();
         NettyNodeTransport transport = new NettyNodeTransport(
                 AUTHORITY.issue(nodeId),
-                peerId -> unlinkedNodeIds.containsAll(List.of(nodeId, peerId)) ? null : addresses.get(peerId),
+                peerId -> nodeId.equals(isolatedNodeId) || peerId.equals(isolatedNodeId) ? null : addresses.get(peerId),
                 null,
                 meters);
         try {

@@ -1,0 +1,83 @@
+package io.fairbuzz.server.replication;
+
+import io.fairbuzz.core.recovery.LogPosition;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores a position that was committed, for an operator's recovery after a restart. An outdated or damaged file only makes that recovery
+ * skip more entries, so it is written in the background and never synced. Thread-safe.
+ */
+final class CommitFile implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CommitFile.class);
+    private static final int FILE_BYTES = 3 * Long.BYTES;
+    private static final long WRITE_DELAY_MILLIS = 20;
+
+    private final Path path;
+    private final Executor blockingExecutor;
+    private final AtomicReference<@Nullable LogPosition> pendingPosition = new AtomicReference<>();
+    private boolean closed;
+
+    CommitFile(Path path, Executor blockingExecutor) {
+        this.path = path;
+        this.blockingExecutor = blockingExecutor;
+    }
+
+    /** Returns {@link LogPosition#EMPTY} if the file is missing or damaged. */
+    LogPosition readPosition() throws IOException {
+        byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+        ByteBuffer buffer = ByteBuffer.wrap(Arrays.copyOf(bytes, FILE_BYTES));
+        LogPosition position = new LogPosition(buffer.getLong(), buffer.getLong());
+        if (bytes.length > 0 && !Arrays.equals(bytes, encodePosition(position))) {
+            LOG.warn("Ignoring {}, which is damaged", path);
+            return LogPosition.EMPTY;
+        }
+        return position;
+    }
+
+    /** Does not block. */
+    void scheduleWrite(LogPosition position) {
+        if (pendingPosition.getAndSet(position) == null) {
+            RaftTimers.SCHEDULER.schedule(
+                    () -> blockingExecutor.execute(this::writePendingPosition),
+                    WRITE_DELAY_MILLIS,
+                    TimeUnit.MILLISECONDS);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        writePendingPosition();
+        closed = true;
+    }
+
+    /** The position stays pending during its write, so a stalled disk occupies one thread. */
+    private synchronized void writePendingPosition() {
+        for (LogPosition position; !closed && (position = pendingPosition.get()) != null; ) {
+            try (RandomAccessFile output = new RandomAccessFile(path.toFile(), "rw")) {
+                output.write(encodePosition(position));
+            } catch (IOException e) {
+                LOG.warn("Cannot write {}: {}", path, e.toString());
+            }
+            pendingPosition.compareAndSet(position, null);
+        }
+    }
+
+    private static byte[] encodePosition(LogPosition position) {
+        return ByteBuffer.allocate(FILE_BYTES)
+                .putLong(position.term())
+                .putLong(position.index())
+                .putLong(RunningDigest.mixValue(position.term(), position.index()))
+                .array();
+    }
+}
