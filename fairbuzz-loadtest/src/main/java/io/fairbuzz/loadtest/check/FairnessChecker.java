@@ -13,6 +13,7 @@ final class FairnessChecker {
     private static final String DELAY_FLAG = "unexplained_delay";
     private static final long FLAG_TOLERANCE_MICROS = 50_000;
     private static final long MAX_UNFLAGGED_DELAY_MICROS = 1_000_000;
+    private static final long MAX_USUAL_ROUND_TRIP_MICROS = 1_000_000;
 
     // How much slower than the runner-up a winner can truly be.
 
@@ -144,7 +145,8 @@ final class FairnessChecker {
         if (question.isWinnerVerified() && !question.isProvenWin(round.record(), rivals)) {
             findings.addViolation(Violation.WRONGLY_VERIFIED_WINNER, round.describeFailure(text));
         }
-        if (!flagged && round.getHonesty() == Honesty.UNDER_REPORT && deficitMicros > MAX_UNFLAGGED_DEFICIT_MICROS) {
+        long explainedMicros = round.getHonesty() == Honesty.INFLATE_RTT ? MAX_USUAL_ROUND_TRIP_MICROS : 0;
+        if (!flagged && isUnderstated(round) && deficitMicros - explainedMicros > MAX_UNFLAGGED_DEFICIT_MICROS) {
             findings.addViolation(Violation.UNFLAGGED_UNDERSTATEMENT, round.describeFailure(text));
         }
     }

@@ -84,6 +84,10 @@ class HistoryCheckerTest {
                     room.getPlayer("a").honesty = Honesty.UNDER_REPORT;
                     room.getRound("a").trueReactionUs = 400_001;
                 }),
+                new Defect(Violation.UNFLAGGED_UNDERSTATEMENT, "a native client wins by over 1.1 s", room -> {
+                    room.getPlayer("a").honesty = Honesty.INFLATE_RTT;
+                    room.getRound("a").trueReactionUs = 1_400_001;
+                }),
                 new Defect(Violation.UNFLAGGED_UNDERSTATEMENT, "over 2 s at rank 3", room -> {
                     room.getPlayer("c").honesty = Honesty.INFLATE_RTT;
                     room.getRound("c").trueReactionUs = 2_400_001;
