@@ -25,3 +25,14 @@ Tests: `ConnectionAdmissionTest`, `SeatBudgetTest`.
 ## Cost
 
 Hosts and players together are protected up to 97% of the connections instead of 98%.
+
+## An evicted handshake
+
+Found by a model's reading of the code, and shown on real processes with two event loops. All nodes were full, and surplus clients on slow links
+kept dialing for 15 s. Each new connection evicted the oldest handshake, so a seated player on a 900 ms link could not rejoin, and
+the slower player won after 8.1 s.
+
+Only the accepting event loop reported the eviction. The primary took any other loop, even of its own node, for a node that accepts
+joins. Now every loop of the port reports a refusal or an eviction. Test: `evictionOfAHandshakeIsAnOverloadOfEveryEventLoop`.
+
+The cost: while every node evicts handshakes, a question that awaits a disconnected player can reach the wall-time limit.

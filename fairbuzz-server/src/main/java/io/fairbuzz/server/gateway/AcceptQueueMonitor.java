@@ -36,8 +36,7 @@ final class AcceptQueueMonitor extends ChannelInboundHandlerAdapter {
         acceptedCount++;
         // Counted here, because sockets that wait for another loop would otherwise use up the file descriptors.
         Channel channel = (Channel) connection;
-        if (admission.tryAdmitConnection(
-                channel, (GatewayEventLoop) context.channel().eventLoop())) {
+        if (admission.tryAdmitConnection(channel)) {
             context.fireChannelRead(channel);
         } else {
             channel.unsafe().closeForcibly();

@@ -53,6 +53,7 @@ final class ConnectionAdmission {
 
     private volatile boolean fullOfPlayers;
     private volatile boolean reserveExhausted;
+    private volatile long refusingUntilMicros = Long.MIN_VALUE;
 
     ConnectionAdmission(
             int maxConnectionCount, MemoryLimits limits, PendingHandshakes handshakes, MeterRegistry meterRegistry) {
@@ -81,17 +82,17 @@ final class ConnectionAdmission {
     }
 
     /** Returns whether a newly accepted {@code channel} is within the limit, and if so counts it until it closes. */
-    boolean tryAdmitConnection(Channel channel, GatewayEventLoop acceptingLoop) {
+    boolean tryAdmitConnection(Channel channel) {
         int count = connectionCount.incrementAndGet();
         Channel evicted = count > evictionThreshold ? pollEvictable() : null;
         if (evicted != null) {
             evictions.increment();
-            acceptingLoop.recordRefusedConnection(); // It may be a player's handshake.
+            recordRefusal(); // It may be a player's handshake.
             evicted.close();
         }
         if (count > maxConnectionCount) {
             connectionCount.decrementAndGet();
-            recordRejection(acceptingLoop);
+            recordRejection();
             return false;
         }
         channel.closeFuture().addListener(_ -> {
@@ -123,9 +124,9 @@ final class ConnectionAdmission {
     }
 
     /** Returns whether a player with a seat could join, and otherwise records the refusal. */
-    synchronized boolean checkPlayerCapacity(GatewayEventLoop loop) {
+    synchronized boolean checkPlayerCapacity() {
         if (reserveExhausted) {
-            recordRejection(loop);
+            recordRejection();
         }
         return !reserveExhausted;
     }
@@ -135,7 +136,7 @@ final class ConnectionAdmission {
      * {@link #releasePlayer}. A spectator's refusal is no overload, because it keeps no player from joining.
      */
     synchronized boolean tryAdmitPlayer(PlayerChannel joining, boolean spectator) {
-        if (!spectator && !checkPlayerCapacity(joining.loop)) {
+        if (!spectator && !checkPlayerCapacity()) {
             return false;
         }
         handshakes.recordCompletion(joining.channel);
@@ -174,9 +175,9 @@ final class ConnectionAdmission {
         return fullOfPlayers;
     }
 
-    /** Returns whether even a player with a seat would be refused. */
-    boolean isReserveExhausted() {
-        return reserveExhausted;
+    /** Returns whether even a player with a seat may be refused or evicted, on any event loop. */
+    boolean isRefusingSeatedPlayers(long nowMicros) {
+        return reserveExhausted || nowMicros < refusingUntilMicros;
     }
 
     boolean isReserveInUse() {
@@ -211,9 +212,13 @@ final class ConnectionAdmission {
         updateOccupancy();
     }
 
-    private void recordRejection(GatewayEventLoop loop) {
+    private void recordRejection() {
         rejections.increment();
-        loop.recordRefusedConnection();
+        recordRefusal();
+    }
+
+    private void recordRefusal() {
+        refusingUntilMicros = GatewayEventLoop.getNowMicros() + OverloadDetector.OVERLOAD_MICROS;
     }
 
     private synchronized @Nullable Channel pollEvictable() {

@@ -51,6 +51,23 @@ class ConnectionAdmissionTest extends SocketServerFixture {
     }
 
     @Test
+    void evictionOfAHandshakeIsAnOverloadOfEveryEventLoop() throws Exception {
+        server.close();
+        eventLoopCount = 2;
+        startDefaultServer();
+        completeJoins(JOIN, 95);
+        long beforeEvictionMicros = GatewayEventLoop.getNowMicros();
+
+        for (int index = 0; index < 5; index++) {
+            connectClient().upgradeConnection();
+        }
+
+        assertThat(loops)
+                .hasSize(2)
+                .allSatisfy(eventLoop -> assertThat(eventLoop.submit(() -> eventLoop.isOverloaded(beforeEvictionMicros)).get()).isTrue());
+    }
+
+    @Test
     void clientThatDelaysItsCloseHoldsNoSlot() throws Exception {
         completeJoins(JOIN, 98);
         PlayerChannel closing = channels.take();

@@ -29,7 +29,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
-/** A client port with one event loop, whose service records what it receives. */
+/** A client port with one event loop by default, whose service records what it receives. */
 abstract class SocketServerFixture {
     static final ServerMessage WELCOME = new ServerMessage.Welcome("room", "player", List.of());
     static final ClientMessage JOIN = new ClientMessage.Join("token", "session");
@@ -49,6 +49,9 @@ abstract class SocketServerFixture {
 
     final PendingHandshakes handshakes = new PendingHandshakes();
 
+    final List<GatewayEventLoop> loops = new ArrayList<>();
+
+    int eventLoopCount = 1;
     MemoryLimits limits = MemoryLimits.DEFAULT;
     volatile long tickIntervalMicros = 5_000;
     int iterationCount;
@@ -97,15 +100,17 @@ abstract class SocketServerFixture {
 
     void startServer(int maxConnectionCount, Duration handshakeTimeout) throws IOException {
         meters = new SimpleMeterRegistry();
+        loops.clear();
         ClientPortOptions options = new ClientPortOptions(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                1,
+                eventLoopCount,
                 maxConnectionCount,
                 useTls ? TestTls::getServerContext : null,
                 SocketServerFixture::addHttpHandler,
                 meters);
         server = new SocketServer(options, limits, handshakeTimeout, useEpoll, handshakes, eventLoop -> {
             loop = eventLoop;
+            loops.add(eventLoop);
             return new RecordingService();
         });
     }
