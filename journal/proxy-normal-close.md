@@ -13,3 +13,13 @@ ends a session with 4005, like the SDK, because 1001 may be a proxy's too.
 
 **Cost.** An older client's leave takes 200 ms longer, or 8.4 s together with many others. A proxy that closes fewer connections with 1000 still
 releases their seats until the client has joined again.
+
+## One connection
+
+That cost was a wrong winner: with one connection closed 500 ms before the opening, the faster player got `no_answer`.
+
+The SDK and the Java clients now join with `explicit_leave`, which earlier nodes ignore. Their 1000 without the reason is
+certainly not theirs, so the player is lost like after a reset, and no threshold applies. Test: `ExplicitLeaveIT`.
+
+Treating every such 1000 as a proxy's was rejected: it is how clients of 0.3.0 leave, and their rooms would wait for them. For those
+clients the two frames are identical, so the threshold stays. If a proxy drops close reasons, a leave now costs one reconnect allowance.

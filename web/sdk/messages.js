@@ -83,7 +83,7 @@
  *   | MediaList | ProtocolError} ServerMessage
  */
 
-/** @typedef {{type: 'join', token: string, session_id: string}} Join */
+/** @typedef {{type: 'join', token: string, session_id: string, explicit_leave: boolean}} Join */
 /** @typedef {{type: 'pong', id: number}} Pong */
 /** @typedef {{type: 'displayed', question: number}} Displayed */
 /** @typedef {{type: 'answer', question: number, stamp: string, reaction_us: number, choice?: string}} Answer */

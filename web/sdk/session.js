@@ -78,7 +78,7 @@ export class Session {
       endpoints,
       standby,
       {
-        createJoin: () => ({ type: 'join', token: getToken(), session_id: this.#sessionId }),
+        createJoin: () => ({ type: 'join', token: getToken(), session_id: this.#sessionId, explicit_leave: true }),
         isReplaced: () => this.#store?.isReplaced() ?? hasLaterStart(),
         isSettled: () => this.#outbox.isEmpty() && (this.round?.question ?? 0) <= this.#lastRuledQuestion,
         onMessage: (message) => this.#handleMessage(message),

@@ -64,11 +64,11 @@ export class DelayedSocket extends EventTarget {
     });
   }
 
-  /** @param {number} code */
-  close(code) {
+  /** @param {number} code @param {string} [reason] */
+  close(code, reason) {
     this.#recordClose(code, '', true);
     this.readyState = WebSocket.CLOSED;
-    this.#sendToServer(() => (this.#webSocket ? this.#webSocket.close(code) : this.#tcpSocket?.destroy()));
+    this.#sendToServer(() => (this.#webSocket ? this.#webSocket.close(code, reason) : this.#tcpSocket?.destroy()));
   }
 
   /** Ends the connection without a close frame, and discards the frames on the link. */

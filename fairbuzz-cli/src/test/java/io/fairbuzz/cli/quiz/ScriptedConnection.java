@@ -35,11 +35,19 @@ public final class ScriptedConnection implements WebSocket.Listener {
     }
 
     static ScriptedConnection sendJoin(HttpClient client, PlayerGrant grant, int endpointIndex, String sessionId) {
-        ScriptedConnection connection = new ScriptedConnection();
-        connection.lastWrite = client.newWebSocketBuilder()
-                .buildAsync(URI.create(grant.endpoints().get(endpointIndex)), connection);
+        ScriptedConnection connection = openConnection(client, grant.endpoints().get(endpointIndex));
         connection.sendFrame(Map.of("type", "join", "token", grant.token(), "session_id", sessionId));
         return connection;
+    }
+
+    static ScriptedConnection openConnection(HttpClient client, String endpoint) {
+        ScriptedConnection connection = new ScriptedConnection();
+        connection.lastWrite = client.newWebSocketBuilder().buildAsync(URI.create(endpoint), connection);
+        return connection;
+    }
+
+    synchronized void sendClose(int code, String reason) {
+        lastWrite = lastWrite.thenCompose(socket -> socket.sendClose(code, reason));
     }
 
     void sendAnswer(int question, Number reactionUs, String choice) throws InterruptedException {

@@ -34,7 +34,7 @@ public final class ClientMessageCodec {
             case "pong" -> new Pong(fields.getLong(Field.ID, Long.MIN_VALUE, Long.MAX_VALUE));
             case "pass" -> new Pass(fields.getInt(Field.QUESTION));
             case "loaded" -> new Loaded(fields.getInt(Field.REVISION));
-            case "join" -> new Join(fields.getString(Field.TOKEN), getSessionId(fields));
+            case "join" -> new Join(fields.getString(Field.TOKEN), getSessionId(fields), fields.getBoolean(Field.EXPLICIT_LEAVE, false));
             default ->
                 throw new MalformedMessageException(
                         MalformedMessageException.UNKNOWN_TYPE,
@@ -53,6 +53,9 @@ public final class ClientMessageCodec {
         if (message instanceof Join join) {
             output.appendSyntax("{\"type\":\"join\",\"token\":").appendString(join.token());
             output.appendSyntax(",\"session_id\":").appendString(join.sessionId());
+            if (join.explicitLeave()) {
+                output.appendSyntax(",\"explicit_leave\":true");
+            }
         } else if (message instanceof Pong pong) {
             output.appendSyntax("{\"type\":\"pong\",\"id\":").appendNumber(pong.id());
         } else if (message instanceof Displayed displayed) {

@@ -29,6 +29,7 @@ final class MessageFields {
         TYPE,
         TOKEN,
         SESSION_ID,
+        EXPLICIT_LEAVE,
         ID,
         QUESTION,
         STAMP,

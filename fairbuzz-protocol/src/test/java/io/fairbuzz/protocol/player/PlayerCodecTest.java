@@ -216,6 +216,7 @@ class PlayerCodecTest {
     private static List<ClientMessage> createClientMessages(String text, int question, long micros) {
         return List.of(
                 new ClientMessage.Join(text, text),
+                new ClientMessage.Join(text, text, true),
                 new ClientMessage.Pong(micros),
                 new ClientMessage.Displayed(question),
                 new ClientMessage.Answer(question, text, micros, text),
