@@ -2,6 +2,8 @@ package io.fairbuzz.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,16 +51,41 @@ class CloseCauseTest {
     }
 
     @Test
-    void goingAwayOfEveryPageLeavesAWinner() {
+    void playerIsAwaitedWhileAProxyThatClosedEveryConnectionStaysDown() {
         openQuestionAndAnswer();
         fastest.session.onGoingAway();
         other.session.onGoingAway();
-        shard.advanceMillis(40_000);
-        assertThat(shard.getJudgedRuling(1)).isNull();
-        shard.advanceMillis(1000);
+        shard.advanceMillis(55_000);
 
-        assertThat(shard.getJudgedRuling(1)).isNotNull();
-        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
+        assertWinAfterRejoin();
+    }
+
+    @Test
+    void proxyThatStaysDownUntilTheWallTimeLimitLeavesNoWinner() {
+        openQuestionAndAnswer();
+        fastest.session.onGoingAway();
+        other.session.onGoingAway();
+        shard.advanceMillis(64_000);
+
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isNull();
+    }
+
+    @Test
+    void earlierDisconnectDoesNotSplitAMassDisconnect() {
+        List<TestConnection> neighbors = IntStream.range(0, 20)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "neighbor" + index))
+                .toList();
+        openQuestionAndAnswer();
+        neighbors.forEach(neighbor -> neighbor.session.onPass(1, shard.now, shard.now));
+        shard.advanceMillis(200);
+        neighbors.getFirst().session.onGoingAway();
+        shard.advanceMillis(490);
+        neighbors.forEach(neighbor -> neighbor.session.onGoingAway());
+        shard.advanceMillis(20);
+        fastest.session.onGoingAway();
+        shard.advanceMillis(15_000);
+
+        assertWinAfterRejoin();
     }
 
     @Test
