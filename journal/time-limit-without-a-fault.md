@@ -12,5 +12,16 @@ Tests: `ConnectionAdmissionTest`, `BlockedJoinTest`, `CloseCauseTest`.
 
 ## Cost
 
-A proxy that closes every connection with 1001 and stays down for over 40 s now leaves a winner who may be the wrong one.
-A restart just after several pages closed still holds one question for about 50 s, because the log does not record a page's close.
+The last fix named a slower winner after a proxy's long stop, and was [undone](long-proxy-stop.md).
+
+## A restart after several pages closed
+
+The second fix still held one question for 50 s: a new primary counted every seat without a connection as a player whom the failover had
+disconnected. Now the log records that a client closed its last connection (`MarkSessionEnd`, protocol version 4), and such a seat gets
+one allowance. A join, or a mass disconnect that includes the close, withdraws the mark. The cost is one small record for each.
+
+Test: `BlockedJoinTest.pagesThatClosedBeforeARestartAreAwaitedForOneAllowance`. The test of two failovers now closes its pages
+together with 1001, because its earlier closes no longer cause the long wait.
+
+That case stays: pages that close within 500 ms look like the stop of a proxy, which often precedes that of its node. Those are the
+players whose surge can overload the other proxies.

@@ -55,6 +55,19 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Sets {@link Seat#sessionEnded}. */
+    record MarkSessionEnd(String roomId, String playerId, boolean ended) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(86).writeString(roomId).writeString(playerId).writeBoolean(ended);
+        }
+    }
+
     record UnseatPlayer(String roomId, String playerId) implements LogRecord {
         @Override
         public void write(BinaryWriter writer) {
@@ -460,6 +473,7 @@ public sealed interface LogRecord extends Encodable {
                         reader.readString(), reader.readInt(), reader.readString(), reader.readBoolean());
             case 12 -> Ruling.read(reader, 2);
             case 85 -> Ruling.read(reader, Ranking.INCOMPLETE_FORMAT);
+            case 86 -> new MarkSessionEnd(reader.readString(), reader.readString(), reader.readBoolean());
             case 13 -> new MarkClock(reader.readLong(), reader.readLong());
             case 14 -> new MarkServedTime(reader.readString(), reader.readInt(), reader.readLong());
             case 20 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));

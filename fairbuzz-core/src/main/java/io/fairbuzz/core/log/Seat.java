@@ -11,11 +11,14 @@ import java.util.stream.Stream;
  *
  * @param firstQuestion the first question that opens after the seat was taken
  * @param replacedSessions the most recent earlier sessions, which may not take the seat back
+ * @param sessionEnded whether the client has closed the last connection itself, as far as the primary could tell
  */
 public record Seat(
-        String playerId, int firstQuestion, long sessionHash, List<Long> replacedSessions, boolean away, boolean hedged)
+        String playerId, int firstQuestion, long sessionHash, List<Long> replacedSessions, boolean away, boolean hedged, boolean sessionEnded)
         implements Encodable {
     private static final int MAX_REPLACED_SESSIONS = 8;
+    private static final int HEDGED_BIT = 1;
+    private static final int SESSION_ENDED_BIT = 2;
 
     Seat withSession(long newSessionHash) {
         if (newSessionHash == sessionHash) {
@@ -24,21 +27,25 @@ public record Seat(
         List<Long> replaced = Stream.concat(Stream.of(sessionHash), replacedSessions.stream())
                 .limit(MAX_REPLACED_SESSIONS)
                 .toList();
-        return new Seat(playerId, firstQuestion, newSessionHash, replaced, away, hedged);
+        return new Seat(playerId, firstQuestion, newSessionHash, replaced, away, hedged, sessionEnded);
     }
 
     Seat withPresence(boolean newAway, boolean newHedged) {
-        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, newAway, newHedged);
+        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, newAway, newHedged, sessionEnded);
+    }
+
+    Seat withSessionEnded(boolean ended) {
+        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, away, hedged, ended);
     }
 
     static Seat read(BinaryReader reader) {
-        return new Seat(
-                reader.readString(),
-                reader.readInt(),
-                reader.readLong(),
-                reader.readList(BinaryReader::readLong),
-                reader.readBoolean(),
-                reader.readBoolean());
+        String playerId = reader.readString();
+        int firstQuestion = reader.readInt();
+        long sessionHash = reader.readLong();
+        List<Long> replacedSessions = reader.readList(BinaryReader::readLong);
+        boolean away = reader.readBoolean();
+        int flags = reader.readByte();
+        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, away, (flags & HEDGED_BIT) != 0, (flags & SESSION_ENDED_BIT) != 0);
     }
 
     @Override
@@ -48,6 +55,6 @@ public record Seat(
                 .writeNumber(sessionHash)
                 .writeNumber(replacedSessions.size());
         replacedSessions.forEach(writer::writeNumber);
-        writer.writeBoolean(away).writeBoolean(hedged);
+        writer.writeBoolean(away).writeByte((hedged ? HEDGED_BIT : 0) | (sessionEnded ? SESSION_ENDED_BIT : 0));
     }
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +91,8 @@ public final class ShardState {
         return switch (record) {
             case LogRecord.CreateRoom create -> lifecycle.createRoom(create);
             case LogRecord.SeatPlayer seat -> updateRoom(seat.roomId(), room -> seatPlayer(room, seat));
-            case LogRecord.MarkPresence mark -> updateRoom(mark.roomId(), room -> markPresence(room, mark));
+            case LogRecord.MarkPresence mark -> updateRoom(mark.roomId(), room -> updateSeat(room, mark.playerId(), seat -> seat.withPresence(mark.away(), mark.hedged())));
+            case LogRecord.MarkSessionEnd mark -> updateRoom(mark.roomId(), room -> updateSeat(room, mark.playerId(), seat -> seat.withSessionEnded(mark.ended())));
             case LogRecord.UnseatPlayer unseat ->
                 updateRoom(unseat.roomId(), room -> unseatPlayer(room, unseat.playerId()));
             case LogRecord.OpenQuestion open -> updateRoom(open.roomId(), room -> openQuestion(room, open));
@@ -359,15 +361,15 @@ public final class ShardState {
                                 record.sessionHash(),
                                 List.of(),
                                 false,
-                                false)
+                                false, false)
                         : seat.withSession(record.sessionHash()));
         return true;
     }
 
-    private static boolean markPresence(Room room, LogRecord.MarkPresence mark) {
-        Seat seat = room.seats.get(mark.playerId());
+    private static boolean updateSeat(Room room, String playerId, UnaryOperator<Seat> update) {
+        Seat seat = room.seats.get(playerId);
         if (seat != null) {
-            room.seats.put(mark.playerId(), seat.withPresence(mark.away(), mark.hedged()));
+            room.seats.put(playerId, update.apply(seat));
         }
         return seat != null;
     }

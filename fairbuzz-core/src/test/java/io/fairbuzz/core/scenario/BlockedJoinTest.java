@@ -2,6 +2,7 @@ package io.fairbuzz.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,8 +111,8 @@ class BlockedJoinTest {
     void secondFailoverDoesNotExtendTheWaitForMissingPlayersToTheWallTimeLimit(int intervalMillis) {
         TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
         shard.advanceMillis(1000);
-        fastest.session.onPlannedClose(false);
-        neighbor.session.onPlannedClose(false);
+        fastest.session.onGoingAway();
+        neighbor.session.onGoingAway();
         shard.advanceMillis(1000);
         shard.failOver();
         openQuestionAndAnswer();
@@ -121,6 +122,38 @@ class BlockedJoinTest {
         shard.advanceMillis(50_000);
 
         assertThat(other.ruling.summary().winner()).isEqualTo("other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pagesThatClosedBeforeARestartAreAwaitedForOneAllowance(boolean sendsGoingAway) {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        for (TestConnection connection : List.of(fastest, neighbor)) {
+            if (sendsGoingAway) {
+                connection.session.onGoingAway();
+            } else {
+                connection.session.onPlannedClose(false);
+            }
+            shard.advanceMillis(1000);
+        }
+        shard.restartFromSnapshot();
+        openQuestionAndAnswer();
+        shard.advanceMillis(4000);
+
+        assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
+    }
+
+    @Test
+    void reloadedPagesAreMissingAfterANodeFault() {
+        shard.joinPlayer(shard.gatewayA, "neighbor").session.onPlannedClose(false);
+        shard.advanceMillis(1000);
+        shard.joinPlayer(shard.gatewayA, "neighbor", "session-2");
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = true;
+        shard.failOver();
+        shard.advanceMillis(35_000);
+
+        assertWinAfterRejoin();
     }
 
     @Test
