@@ -12,3 +12,18 @@ with their own, those queued by a browser would delay the next round. A browser 
 gains nothing, and needs a proxy that skips a frozen node.
 
 **Test.** `scenarios/reconnect/only-endpoint-hung-handshake.txt`, in both clients.
+
+## Without a probe
+
+On real processes, a balancer passed one player's connections to a frozen node for 20 s, and the faster player lost in 6 of 6 rooms. Too few
+players were missing for [`RejoinMonitor`](slow-proxy-after-node-fault.md).
+
+Shorter client timeouts cannot help: noticing the silence, one hung handshake and one join already take 9.8 s on a 900 ms link.
+But the primary has evidence that no client can forge: its own connections to a frozen node time out, whereas a stopped node refuses them.
+While they do, the players who were lost in a node fault stay awaited, for up to 40 s. Awaiting them that long after every node fault
+was rejected, because a proxy skips a killed node at once.
+
+**Tests.** `BlockedJoinTest.onlyMissingPlayerIsAwaitedWhileANodeIsUnresponsive`, `NettyNodeTransportTest.replacesASilentConnection`.
+
+**Cost.** A player who goes for good just as a node freezes or is cut off holds one question until that node responds, and for at most 45 s
+instead of 8.

@@ -5,8 +5,9 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * Detects that new connections do not reach a shard after a node fault, as when their surge overloads a proxy. No node
- * sees such a connection, so the only evidence is that most of the fault's players are still missing.
+ * Detects that new connections do not reach a shard after a node fault. No running node sees such a connection, so the
+ * evidence is an unresponsive node, to which a proxy may pass it, or that most of the fault's players are still missing,
+ * as when their surge overloads a proxy.
  */
 final class RejoinMonitor {
     // Fewer missing players may all have gone: this many, plus one for each such number of present players.
@@ -39,10 +40,10 @@ final class RejoinMonitor {
         joinCount++;
     }
 
-    void checkJoins(int presentPlayerCount, long now) {
+    void checkJoins(int presentPlayerCount, boolean peerUnresponsive, long now) {
         int minCount = MIN_MISSING_COUNT + presentPlayerCount / PLAYERS_PER_USUAL_DEPARTURE;
         if (now - faultAt < Timeouts.MAX_PRESUMED_FAULT_MICROS
-                && missingPlayers.size() >= Math.max(minCount, joinCount + 1)) {
+                && (peerUnresponsive || missingPlayers.size() >= Math.max(minCount, joinCount + 1))) {
             blockedAt = now;
         }
     }

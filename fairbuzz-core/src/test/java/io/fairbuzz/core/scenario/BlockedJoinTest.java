@@ -77,6 +77,32 @@ class BlockedJoinTest {
         assertThat(other.ruling.summary().winner()).isEqualTo("other");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyMissingPlayerIsAwaitedWhileANodeIsUnresponsive(boolean failsOver) {
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = true;
+        shard.peerUnresponsive = true;
+        if (failsOver) {
+            shard.failOver();
+        }
+        shard.advanceMillis(35_000);
+
+        assertWinAfterRejoin();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 47000", "false, 8500"})
+    void unresponsiveNodeExtendsOnlyTheWaitAfterANodeFault(boolean lostWithNode, int maxMillis) {
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = lostWithNode;
+        shard.peerUnresponsive = true;
+        fastest.session.onClosed(false);
+        shard.advanceMillis(maxMillis);
+
+        assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
+    }
+
     @Test
     void drainingPrimaryStopsNoWaitWhileAnotherNodeAcceptsJoins() {
         openQuestionAndAnswer();

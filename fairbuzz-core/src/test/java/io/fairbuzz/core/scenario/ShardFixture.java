@@ -45,6 +45,7 @@ final class ShardFixture implements ReplicaEnvironment {
 
     Consumer<byte[]> commitListener = _ -> {};
     boolean deposedPaused;
+    boolean peerUnresponsive;
     boolean quorumResponsive = true;
     List<String> silentReplicas = List.of();
     int maxSeatCount = Integer.MAX_VALUE;
@@ -348,6 +349,11 @@ final class ShardFixture implements ReplicaEnvironment {
     @Override
     public boolean hasAvailableReplica() {
         return !gatewayA.silenceMonitor.isDraining();
+    }
+
+    @Override
+    public boolean hasUnresponsivePeer() {
+        return peerUnresponsive;
     }
 
     @Override

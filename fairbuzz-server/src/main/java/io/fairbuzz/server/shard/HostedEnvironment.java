@@ -119,6 +119,11 @@ final class HostedEnvironment implements ReplicaEnvironment {
     }
 
     @Override
+    public boolean hasUnresponsivePeer() {
+        return services.router().hasUnresponsivePeer();
+    }
+
+    @Override
     public SilenceMonitor findSilenceMonitor() {
         return services.router().getSilenceMonitor();
     }

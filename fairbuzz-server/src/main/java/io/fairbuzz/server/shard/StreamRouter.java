@@ -96,6 +96,10 @@ public final class StreamRouter {
                 .anyMatch(member -> member != null && member.isAvailable());
     }
 
+    boolean hasUnresponsivePeer() {
+        return transport.hasUnresponsivePeer();
+    }
+
     void registerReplica(int shard, ReplicaInbox inbox) {
         replicas.put(shard, inbox);
     }

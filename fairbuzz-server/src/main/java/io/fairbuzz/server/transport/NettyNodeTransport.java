@@ -121,6 +121,11 @@ public final class NettyNodeTransport implements NodeTransport {
     }
 
     @Override
+    public boolean hasUnresponsivePeer() {
+        return priorityLoop.unresponsivePeers.hasPeer();
+    }
+
+    @Override
     public int getProtocolVersion(String nodeId) {
         return handshaker.getProtocolVersion(nodeId);
     }

@@ -34,6 +34,11 @@ public interface NodeTransport extends AutoCloseable {
         return ProtocolVersions.SUPPORTED.min();
     }
 
+    /** Returns whether the last connection to some node recently timed out, as opposed to being refused or reset. */
+    default boolean hasUnresponsivePeer() {
+        return false;
+    }
+
     /**
      * Sends a one-way message to any node, including the local one. Messages of one type from one thread arrive in
      * order and at most once. Any of them may be lost: on a broken connection, a full queue or an unknown address.

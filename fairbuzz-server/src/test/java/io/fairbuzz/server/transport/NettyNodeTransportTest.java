@@ -181,6 +181,7 @@ class NettyNodeTransportTest {
         assertThat(disconnects.poll(20, SECONDS)).isEqualTo("server");
         assertThat(awaitFailure(sendRequest("server", MessageType.CONTROL)).getReason())
                 .isEqualTo(Reason.CONNECTION_REFUSED);
+        assertThat(client.hasUnresponsivePeer()).isFalse();
 
         startNode(AUTHORITY.issue("server"));
         assertThat(sendRequest("server", MessageType.CONTROL)).succeedsWithin(TIMEOUT);
@@ -272,9 +273,11 @@ class NettyNodeTransportTest {
         client.send("server", MessageType.CONTROL, PAYLOAD);
 
         assertThat(awaitFailure(sendRequest("server", MessageType.CONTROL))).hasMessageContaining("no acknowledgement");
+        assertThat(client.hasUnresponsivePeer()).isTrue();
 
         resumed.complete(null);
         assertThat(sendRequest("server", MessageType.CONTROL)).succeedsWithin(TIMEOUT);
+        assertThat(client.hasUnresponsivePeer()).isFalse();
     }
 
     @Test
