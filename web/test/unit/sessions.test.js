@@ -36,6 +36,12 @@ test('rejoin takes the seat back in a new session, and restores the answer of th
   assert.equal(events.answer[0].choice, 'b');
 });
 
+test('a join states that only a close with a reason is a leave', (context) => {
+  const { socket } = new FakeBrowser(context).startRound();
+
+  assert.equal(socket.getSent('join')[0].explicit_leave, true);
+});
+
 for (const [reason, expectedState] of [
   ['banned', 'removed'],
   ['removed', 'removed'],

@@ -32,7 +32,8 @@ class ExplicitLeaveIT extends QuizFixture {
 
     private void joinAndClose(HttpClient client, String playerId, String reason) throws Exception {
         PlayerGrant grant = host.createTokens(roomId, List.of(playerId)).get().getFirst();
-        var connection = ScriptedConnection.openConnection(client, grant.endpoints().getFirst());
+        var connection =
+                ScriptedConnection.openConnection(client, grant.endpoints().getFirst());
         connection.sendFrame(
                 Map.of("type", "join", "token", grant.token(), "session_id", "first-session", "explicit_leave", true));
         connection.awaitFrame("welcome", 0);

@@ -14,7 +14,13 @@ import java.util.stream.Stream;
  * @param sessionEnded whether the client has closed the last connection itself, as far as the primary could tell
  */
 public record Seat(
-        String playerId, int firstQuestion, long sessionHash, List<Long> replacedSessions, boolean away, boolean hedged, boolean sessionEnded)
+        String playerId,
+        int firstQuestion,
+        long sessionHash,
+        List<Long> replacedSessions,
+        boolean away,
+        boolean hedged,
+        boolean sessionEnded)
         implements Encodable {
     private static final int MAX_REPLACED_SESSIONS = 8;
     private static final int HEDGED_BIT = 1;
@@ -45,7 +51,14 @@ public record Seat(
         List<Long> replacedSessions = reader.readList(BinaryReader::readLong);
         boolean away = reader.readBoolean();
         int flags = reader.readByte();
-        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, away, (flags & HEDGED_BIT) != 0, (flags & SESSION_ENDED_BIT) != 0);
+        return new Seat(
+                playerId,
+                firstQuestion,
+                sessionHash,
+                replacedSessions,
+                away,
+                (flags & HEDGED_BIT) != 0,
+                (flags & SESSION_ENDED_BIT) != 0);
     }
 
     @Override

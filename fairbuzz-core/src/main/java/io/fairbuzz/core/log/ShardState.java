@@ -91,8 +91,15 @@ public final class ShardState {
         return switch (record) {
             case LogRecord.CreateRoom create -> lifecycle.createRoom(create);
             case LogRecord.SeatPlayer seat -> updateRoom(seat.roomId(), room -> seatPlayer(room, seat));
-            case LogRecord.MarkPresence mark -> updateRoom(mark.roomId(), room -> updateSeat(room, mark.playerId(), seat -> seat.withPresence(mark.away(), mark.hedged())));
-            case LogRecord.MarkSessionEnd mark -> updateRoom(mark.roomId(), room -> updateSeat(room, mark.playerId(), seat -> seat.withSessionEnded(mark.ended())));
+            case LogRecord.MarkPresence mark ->
+                updateRoom(
+                        mark.roomId(),
+                        room -> updateSeat(
+                                room, mark.playerId(), seat -> seat.withPresence(mark.away(), mark.hedged())));
+            case LogRecord.MarkSessionEnd mark ->
+                updateRoom(
+                        mark.roomId(),
+                        room -> updateSeat(room, mark.playerId(), seat -> seat.withSessionEnded(mark.ended())));
             case LogRecord.UnseatPlayer unseat ->
                 updateRoom(unseat.roomId(), room -> unseatPlayer(room, unseat.playerId()));
             case LogRecord.OpenQuestion open -> updateRoom(open.roomId(), room -> openQuestion(room, open));
@@ -361,7 +368,8 @@ public final class ShardState {
                                 record.sessionHash(),
                                 List.of(),
                                 false,
-                                false, false)
+                                false,
+                                false)
                         : seat.withSession(record.sessionHash()));
         return true;
     }

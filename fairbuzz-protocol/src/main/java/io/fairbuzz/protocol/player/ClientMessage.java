@@ -4,8 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A message from a player to the server. */
 public sealed interface ClientMessage {
-    /** The first frame of a connection. {@code sessionId} is constant while the client keeps its timing state. */
-    /** With {@code explicitLeave}, only a close with {@link CloseCodes#LEAVE_REASON} gives up the seat. */
+    /**
+     * The first frame of a connection. {@code sessionId} is constant while the client keeps its timing state. With
+     * {@code explicitLeave}, only a close with {@link CloseCodes#LEAVE_REASON} gives up the seat.
+     */
     record Join(String token, String sessionId, boolean explicitLeave) implements ClientMessage {
         public Join(String token, String sessionId) {
             this(token, sessionId, false);

@@ -34,7 +34,11 @@ public final class ClientMessageCodec {
             case "pong" -> new Pong(fields.getLong(Field.ID, Long.MIN_VALUE, Long.MAX_VALUE));
             case "pass" -> new Pass(fields.getInt(Field.QUESTION));
             case "loaded" -> new Loaded(fields.getInt(Field.REVISION));
-            case "join" -> new Join(fields.getString(Field.TOKEN), getSessionId(fields), fields.getBoolean(Field.EXPLICIT_LEAVE, false));
+            case "join" ->
+                new Join(
+                        fields.getString(Field.TOKEN),
+                        getSessionId(fields),
+                        fields.getBoolean(Field.EXPLICIT_LEAVE, false));
             default ->
                 throw new MalformedMessageException(
                         MalformedMessageException.UNKNOWN_TYPE,

@@ -64,7 +64,10 @@ class ConnectionAdmissionTest extends SocketServerFixture {
 
         assertThat(loops)
                 .hasSize(2)
-                .allSatisfy(eventLoop -> assertThat(eventLoop.submit(() -> eventLoop.isOverloaded(beforeEvictionMicros)).get()).isTrue());
+                .allSatisfy(eventLoop -> assertThat(eventLoop
+                                .submit(() -> eventLoop.isOverloaded(beforeEvictionMicros))
+                                .get())
+                        .isTrue());
     }
 
     @Test
