@@ -9,3 +9,6 @@
 - **Cost:** A buzzer ruling comes up to 1 s later, less `trailing_ms`, unless everybody answers: 900 ms in `DeadlineTest`. A
   player over 1 s slower than the bot still passes. Only `trailing_ms` covers that, because nobody knows at the time that the
   leader is a bot.
+- **Why the rest stays open:** Until its disqualification, a bot's frames are those of a fast honest player, so any rule collects equally
+  long after both. Collecting longer delays every buzzer room in which somebody does not press. Reopening the question breaks P1, and
+  asks players who have seen the answer.

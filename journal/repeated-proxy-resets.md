@@ -11,3 +11,11 @@ or than the first reset. Without the second condition, a simulation seed reporte
 connection disproves the present rule, so resets of only some endpoints stop nothing: clients are expected to dial the others.
 
 **Test.** `BlockedJoinTest.repeatedResetsOfEveryConnectionStopTheWait`.
+
+## Why resets of only some endpoints stay open
+
+A connection names its player only in its join, which a slow link never reaches between two resets. So the nodes read the same in two
+histories: the proxy resets a slow player and their neighbors, or that player has gone and the neighbors reset their own connections.
+A rule that waits in the first lets clients with two tokens hold a room in the second, until the wall-time limit takes its winner.
+Naming the player in the URL does not help, because that player could then do so alone. The wait therefore ends after two allowances,
+and a later answer is reported as a `late_winner`.

@@ -10,3 +10,10 @@ after a node fault, and they outnumber the joins since, they stay awaited, for u
 **Test.** `BlockedJoinTest.playersOfAFailedNodeAreAwaitedWhileNoneCanJoin`.
 
 **Cost.** If that many have really gone, their rooms wait 45 s instead of 8. A single missing player, or a longer delay, still looks like a departure.
+
+## Why the other delays stay open
+
+Until a proxy passes a connection on, no node gets a byte of it. So a player whose reconnect is delayed and one who has gone give
+the nodes the same inputs, and any rule awaits both equally long. Each finite wait loses to a longer delay. Without a limit, or
+without a winner at the limit, one player could void any question by pulling a cable. Only evidence that a player cannot produce
+may lengthen the wait: a node's fault, [an unresponsive node](single-url-frozen-node.md#without-a-probe), or the silence of all clients.

@@ -94,7 +94,7 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(player.frames).doesNotContain("cutoff 1110"));
     }
 
-    /** No node sees the delayed connection, and one missing player may have gone. */
+    /** The node refuses connections, no other sees the delayed one, and one missing player may have gone. */
     @Test
     void onlyMissingPlayerOfAFailedNodeIsAwaitedWhileAProxyDelaysTheJoin() {
         TestConnection slower = openQuestionWithSlowerAnswer();
@@ -140,7 +140,7 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(slower.ruling).isNull());
     }
 
-    /** Older clients leave with the same frame. */
+    /** A client that joined without {@code explicit_leave} leaves with the same frame. */
     @Test
     void normalCloseOfOneConnectionByAProxyKeepsTheSeat() {
         TestConnection slower = openQuestionWithSlowerAnswer();
@@ -160,6 +160,32 @@ class KnownTimingIssuesTest {
 
         String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
         expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
+    /** The server observes the same as after the stop of a proxy. */
+    @Test
+    void questionHasAWinnerAfterEveryPageOfTheShardClosesAtOnce() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onGoingAway();
+        slower.session.onGoingAway();
+        shard.advanceMillis(64_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
+    /** The server observes the same as when a proxy stops before its node, and the other proxies delay its players. */
+    @Test
+    void pagesThatClosedAtOnceBeforeAFailoverAreAwaitedForAtMostTwoAllowances() {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onGoingAway();
+        neighbor.session.onGoingAway();
+        shard.advanceMillis(1000);
+        shard.failOver();
+        shard.advanceMillis(25_000);
+
+        expectFailure(() -> assertThat(slower.ruling).isNotNull());
     }
 
     private TestConnection openQuestionWithSlowerAnswer() {
