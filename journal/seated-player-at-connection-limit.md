@@ -36,3 +36,11 @@ Only the accepting event loop reported the eviction. The primary took any other 
 joins. Now every loop of the port reports a refusal or an eviction. Test: `evictionOfAHandshakeIsAnOverloadOfEveryEventLoop`.
 
 The cost: while every node evicts handshakes, a question that awaits a disconnected player can reach the wall-time limit.
+
+## The probe of a full node
+
+Found by a model tester of the new waits. `GET /v1/play` returned 503 at 95% of the connections, although the reserve admitted
+seated players and [their waits ran](time-limit-without-a-fault.md). The SDK and a proxy that routes on that probe did not dial, and the
+slower player won, verified. The probe now fails only when a seated player could not join. Test: `FullNodeIT`.
+
+The cost: such a proxy keeps passing new players to a full node, which refuses them with 4002, and they dial again.

@@ -204,7 +204,7 @@ final class GatewaySocket implements PlayerConnection {
     private void handleMessage(ClientMessage message, long earliest, long latest) {
         doubts.recordRead(message);
         switch (message) {
-            case ClientMessage.Join(String playerId, String sessionId, _) -> {
+            case ClientMessage.Join(String playerId, String sessionId, boolean _) -> {
                 handshakes.recordCompletion(this);
                 session = loop.gateway.joinPlayer(this, client.player.room.id, playerId, sessionId);
             }

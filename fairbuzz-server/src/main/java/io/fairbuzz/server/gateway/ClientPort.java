@@ -74,9 +74,9 @@ public final class ClientPort implements AutoCloseable {
         return server.getPlayerConnectionCount();
     }
 
-    /** Returns whether a player without a seat could join promptly. */
+    /** Returns whether a player with a seat could join promptly. */
     public boolean isAcceptingJoins() {
-        return !server.isFullOfPlayers() && silenceMonitor.isAcceptingJoins(GatewayEventLoop.getNowMicros());
+        return silenceMonitor.isAcceptingJoins(GatewayEventLoop.getNowMicros());
     }
 
     /** While {@code draining}, players are moved to other nodes, and joins are refused with close code 4002. */
