@@ -22,4 +22,14 @@ The SDK and the Java clients now join with `explicit_leave`, which earlier nodes
 certainly not theirs, so the player is lost like after a reset, and no threshold applies. Test: `ExplicitLeaveIT`.
 
 Treating every such 1000 as a proxy's was rejected: it is how clients of 0.3.0 leave, and their rooms would wait for them. For those
-clients the two frames are identical, so the threshold stays. If a proxy drops close reasons, a leave now costs one reconnect allowance.
+clients the two frames are identical, so the threshold stays.
+
+The reason alone proved fragile: two test wrappers of `WebSocket` dropped it, which turned a leave into a loss. So the SDK also sends
+a `leave` frame, to which earlier nodes reply with a harmless error.
+
+## A proxy that returns after 4 s
+
+A model tester of histories found that the seats of slow links were released after one allowance although a question awaited them,
+in 8 of 8 rooms. `explicit_leave` removes that for current clients. For the others, such a seat now stays while a question awaits it, like
+one that expires (`CloseCauseTest.normalCloseOfManyKeepsTheirSeatsWhileAQuestionAwaitsThem`). When many of them leave at once, that question
+now waits two allowances instead of one, and has no winner if no client remains.

@@ -101,7 +101,8 @@ export class Connection {
    */
   close(code) {
     this.#abortController.abort();
-    // The reason tells a leave from a proxy's close with the same code.
+    // Both tell a leave from a proxy's close with the same code. A proxy or a wrapper of WebSocket may drop the reason.
+    if (code === CLOSE_CODE_NORMAL && this.token !== undefined) this.send({ type: 'leave' });
     this.#socket?.close(code, code === CLOSE_CODE_NORMAL ? 'leave' : '');
   }
 

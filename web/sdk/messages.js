@@ -89,6 +89,7 @@
 /** @typedef {{type: 'answer', question: number, stamp: string, reaction_us: number, choice?: string}} Answer */
 /** @typedef {{type: 'pass', question: number}} Pass */
 /** @typedef {{type: 'loaded', revision: number}} Loaded */
-/** @typedef {Join | Pong | Displayed | Answer | Pass | Loaded} ClientMessage */
+/** @typedef {{type: 'leave'}} Leave */
+/** @typedef {Join | Pong | Displayed | Answer | Pass | Loaded | Leave} ClientMessage */
 
 export {};

@@ -36,9 +36,11 @@ test('rejoin takes the seat back in a new session, and restores the answer of th
   assert.equal(events.answer[0].choice, 'b');
 });
 
-test('a join states that only a close with a reason is a leave', (context) => {
-  const { socket } = new FakeBrowser(context).startRound();
+test('a leave is stated in a frame, as the join promises', (context) => {
+  const { player, socket } = new FakeBrowser(context).startRound();
+  player.leave();
 
+  assert.equal(socket.getSent('leave').length, 1);
   assert.equal(socket.getSent('join')[0].explicit_leave, true);
 });
 

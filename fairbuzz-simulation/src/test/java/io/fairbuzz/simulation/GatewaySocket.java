@@ -211,6 +211,7 @@ final class GatewaySocket implements PlayerConnection {
             case ClientMessage.Pong(long id) -> session.onPong(id, earliest, latest);
             case ClientMessage.Displayed(int question) -> session.onDisplayed(question, earliest, latest);
             case ClientMessage.Loaded(int revision) -> session.onMediaLoaded(revision);
+            case ClientMessage.Leave _ -> {}
             case ClientMessage.Pass(int question) -> session.onPass(question, earliest, latest);
             case ClientMessage.Answer(int question, String stamp, long reactionMicros, String choice) -> {
                 session.onAnswer(question, stamp, reactionMicros, choice, earliest, latest);

@@ -98,18 +98,18 @@ class CloseCauseTest {
     }
 
     @Test
-    void normalCloseOfManyKeepsTheirSeatsForOneReconnectAllowance() {
+    void normalCloseOfManyKeepsTheirSeatsWhileAQuestionAwaitsThem() {
         TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
         fastest.session.onNormalClose();
         shard.advanceMillis(100);
         neighbor.session.onNormalClose();
         shard.advanceMillis(1000);
         openQuestionAndAnswer();
-        shard.advanceMillis(4000);
+        shard.advanceMillis(14_000);
         assertWinAfterRejoin();
         assertThat(getSeatCount()).isEqualTo(3);
 
-        shard.advanceMillis(3200);
+        shard.advanceMillis(3700);
         assertThat(getSeatCount()).isEqualTo(2);
     }
 

@@ -147,6 +147,7 @@ final class PlayerRecorder implements LinkObserver {
         recordStall(dueAt - delayMicros, delayMicros);
         switch (message) {
             case ClientMessage.Loaded _ -> {}
+            case ClientMessage.Leave _ -> {}
             case ClientMessage.Displayed displayed -> {
                 displayedWriteLagMicros = RunClock.getTimeMicros() - dueAt;
                 RoundRecord record = player.getOrCreateRound(displayed.question());

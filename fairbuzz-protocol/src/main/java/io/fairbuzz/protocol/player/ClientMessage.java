@@ -28,4 +28,7 @@ public sealed interface ClientMessage {
 
     /** The client has every file of the {@link ServerMessage.MediaList} with {@code revision}. */
     record Loaded(int revision) implements ClientMessage {}
+
+    /** Replaces {@link CloseCodes#LEAVE_REASON} in the close that follows, for a path that drops close reasons. */
+    record Leave() implements ClientMessage {}
 }

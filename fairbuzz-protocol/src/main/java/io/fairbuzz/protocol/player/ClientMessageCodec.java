@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fairbuzz.protocol.player.ClientMessage.Answer;
 import io.fairbuzz.protocol.player.ClientMessage.Displayed;
 import io.fairbuzz.protocol.player.ClientMessage.Join;
+import io.fairbuzz.protocol.player.ClientMessage.Leave;
 import io.fairbuzz.protocol.player.ClientMessage.Loaded;
 import io.fairbuzz.protocol.player.ClientMessage.Pass;
 import io.fairbuzz.protocol.player.ClientMessage.Pong;
@@ -34,6 +35,7 @@ public final class ClientMessageCodec {
             case "pong" -> new Pong(fields.getLong(Field.ID, Long.MIN_VALUE, Long.MAX_VALUE));
             case "pass" -> new Pass(fields.getInt(Field.QUESTION));
             case "loaded" -> new Loaded(fields.getInt(Field.REVISION));
+            case "leave" -> new Leave();
             case "join" ->
                 new Join(
                         fields.getString(Field.TOKEN),
@@ -42,7 +44,7 @@ public final class ClientMessageCodec {
             default ->
                 throw new MalformedMessageException(
                         MalformedMessageException.UNKNOWN_TYPE,
-                        "type must be join, pong, displayed, answer, pass or loaded");
+                        "type must be join, pong, displayed, answer, pass, loaded or leave");
         };
     }
 
@@ -68,6 +70,8 @@ public final class ClientMessageCodec {
             output.appendSyntax("{\"type\":\"pass\",\"question\":").appendNumber(pass.question());
         } else if (message instanceof Loaded loaded) {
             output.appendSyntax("{\"type\":\"loaded\",\"revision\":").appendNumber(loaded.revision());
+        } else if (message instanceof Leave) {
+            output.appendSyntax("{\"type\":\"leave\"");
         } else if (message instanceof Answer answer) {
             output.appendSyntax("{\"type\":\"answer\",\"question\":").appendNumber(answer.question());
             output.appendSyntax(",\"stamp\":").appendString(answer.stamp());

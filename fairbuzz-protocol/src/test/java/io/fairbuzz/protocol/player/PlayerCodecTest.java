@@ -213,10 +213,17 @@ class PlayerCodecTest {
                 .hasMessageContaining("64 levels");
     }
 
+    @Test
+    void leaveSurvivesARoundTrip() throws MalformedMessageException {
+        for (ClientMessage message : List.of(new ClientMessage.Join("t", "s", true), new ClientMessage.Leave())) {
+            byte[] bytes = ClientMessageCodec.encode(message);
+            assertThat(ClientMessageCodec.decode(bytes, 0, bytes.length)).isEqualTo(message);
+        }
+    }
+
     private static List<ClientMessage> createClientMessages(String text, int question, long micros) {
         return List.of(
                 new ClientMessage.Join(text, text),
-                new ClientMessage.Join(text, text, true),
                 new ClientMessage.Pong(micros),
                 new ClientMessage.Displayed(question),
                 new ClientMessage.Answer(question, text, micros, text),
