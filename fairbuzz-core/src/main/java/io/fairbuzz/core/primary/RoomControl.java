@@ -50,9 +50,9 @@ record RoomControl(RoomTable rooms, CommitPipeline pipeline, ReplicaEnvironment 
 
     @Override
     public void removePlayer(String roomId, String playerId, boolean banned) {
-        withActiveRoom(
-                roomId,
-                room -> room.removePlayer(playerId, banned ? DisconnectReason.BANNED : DisconnectReason.REMOVED));
+        DisconnectReason reason = banned ? DisconnectReason.BANNED : DisconnectReason.REMOVED;
+        rooms.removals.recordRemoval(roomId, playerId, reason);
+        withActiveRoom(roomId, room -> room.removePlayer(playerId, reason));
     }
 
     @Override

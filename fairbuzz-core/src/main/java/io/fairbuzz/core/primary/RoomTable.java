@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rooms that are active on one primary. All others exist only in the committed state. */
 final class RoomTable {
+    final RecentRemovals removals = new RecentRemovals();
+
     private final ShardState state;
     private final CommitPipeline pipeline;
     private final ReplicaEnvironment environment;

@@ -15,27 +15,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KnownModerationIssuesTest {
     final ShardFixture shard = new ShardFixture();
 
-    /** A spectator has no roster entry whose absence could show the removal. */
+    /** A spectator has no roster entry whose absence could show the removal to a later primary. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void removalClosesASpectator(boolean losesStream) {
+    void removalClosesASpectator(boolean failsOver) {
         TestConnection spectator = shard.joinSpectators(shard.gatewayA, 1).getFirst();
-        submitRequests(losesStream, new HostRequest.RemovePlayer(ROOM, "spectator0"));
+        submitRequests(failsOver, new HostRequest.RemovePlayer(ROOM, "spectator0"));
 
-        assertClosed(spectator, losesStream);
+        assertClosed(spectator, failsOver);
     }
 
-    /** The roster keeps no trace of a lifted ban. */
+    /** The roster keeps no trace of a lifted ban for a later primary. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void liftedBanClosesAPlayer(boolean losesStream) {
+    void liftedBanClosesAPlayer(boolean failsOver) {
         TestConnection player = shard.joinPlayer(shard.gatewayA, "player");
         submitRequests(
-                losesStream,
+                failsOver,
                 new HostRequest.SetBan(ROOM, "player", "reason"),
                 new HostRequest.SetBan(ROOM, "player", null));
 
-        assertClosed(player, losesStream);
+        assertClosed(player, failsOver);
     }
 
     /** The erasure removes the only link between the player ID and the late answer. */
@@ -63,13 +63,16 @@ class KnownModerationIssuesTest {
         expectFailure(() -> assertThat(shard.getJudgedRuling(1).lateWinners()).isEmpty());
     }
 
-    private void submitRequests(boolean losesStream, HostRequest... requests) {
+    private void submitRequests(boolean failsOver, HostRequest... requests) {
         shard.advanceMillis(200);
-        shard.gatewayA.paused = losesStream;
+        shard.gatewayA.paused = true;
         shard.advanceMillis(3_000);
         for (HostRequest request : requests) {
             shard.submitRequest(request);
             shard.advanceMillis(50);
+        }
+        if (failsOver) {
+            shard.failOver();
         }
         shard.gatewayA.paused = false;
         shard.advanceMillis(1_300);
