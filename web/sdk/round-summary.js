@@ -9,6 +9,7 @@
  * @property {number} answerWindowMs
  * @property {boolean} eligible
  * @property {{choice?: string, reaction_us?: number}} [answer]
+ * @property {boolean} [passed] `true` if an earlier session has passed. Only its browser knows `passCause`.
  * @property {PassCause} [passCause]
  * @property {RefusalReason} [refusalReason]
  */
@@ -27,7 +28,7 @@ export function updateSummary(summary, message) {
   if (summary?.question !== message.question) return summary;
   switch (message.type) {
     case 'prompt':
-      return { ...summary, eligible: message.eligible !== false };
+      return { ...summary, eligible: message.eligible !== false, ...(message.passed && { passed: true }) };
     case 'recap':
       return {
         ...summary,

@@ -72,7 +72,8 @@ export class Round {
     this.#listener = listener;
     this.#previous = previous?.question === prompt.question ? previous : undefined;
     this.#cutoffUs = prompt.answer_window_ms * 1000;
-    this.#isOpen = prompt.eligible !== false;
+    // `start` repeats a submission of this browser, with its cause.
+    this.#isOpen = prompt.eligible !== false && (!prompt.passed || this.#previous?.submission !== undefined);
   }
 
   /**
@@ -244,7 +245,8 @@ export class Round {
 
   /**
    * `elapsed_us` includes the first prompt's delay and omits the repeated prompt's. So the earlier session's origin
-   * replaces it, except as far as the wall clock's rounding or a step explains the difference.
+   * replaces it, except as far as the wall clock's rounding or a step explains the difference. `min_elapsed_us` proves a
+   * step that no document observed.
    * @param {number} displayedAtMs
    */
   #getInitialElapsedMs(displayedAtMs) {
@@ -254,7 +256,10 @@ export class Round {
     const isClockStep = localElapsedMs < 0 || localElapsedMs - serverElapsedMs > MAX_WALL_CLOCK_CORRECTION_MS;
     if (isClockStep) return serverElapsedMs;
     const missingMs = Math.max(0, serverElapsedMs - localElapsedMs);
-    return localElapsedMs + (missingMs <= CLOCK_RESOLUTION_MS ? missingMs : Math.min(missingMs, getBackwardStepMs()));
+    const elapsedMs =
+      localElapsedMs + (missingMs <= CLOCK_RESOLUTION_MS ? missingMs : Math.min(missingMs, getBackwardStepMs()));
+    const minElapsedMs = (this.#prompt.min_elapsed_us ?? 0) / 1000;
+    return Math.max(minElapsedMs, minElapsedMs - elapsedMs > CLOCK_RESOLUTION_MS ? serverElapsedMs : elapsedMs);
   }
 
   #getTimeToCutoffMs() {

@@ -73,9 +73,11 @@ export function describeConnection(state, closeReason) {
  * @param {boolean} hasReceipt
  * @returns {Notice | undefined} `undefined` if the player may still answer.
  */
-export function describeProgress({ eligible, answer, passCause, refusalReason }, hasReceipt) {
+export function describeProgress({ eligible, answer, passed, passCause, refusalReason }, hasReceipt) {
   if (!eligible) return EXCLUSION_NOTICE;
   if (refusalReason) return describeRefusal(refusalReason);
+  if (passed && !passCause)
+    return { title: 'Already passed', detail: 'You passed, or time ran out, on another device.' };
   if (!answer) return passCause && PASS_NOTICES[passCause];
   const title = answer.reaction_us === undefined ? 'Answered' : formatDuration(answer.reaction_us);
   return hasReceipt

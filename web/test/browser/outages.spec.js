@@ -1,5 +1,6 @@
 import { expect } from '@playwright/test';
 import { checkLayout, test } from './support/fixtures.js';
+import { PlayerPage } from './support/player-page.js';
 /** @import { BrowserContext } from '@playwright/test' */
 /** @import { Cluster } from './support/cluster.js' */
 
@@ -95,4 +96,14 @@ test('a network outage loses no player or draft, and its messages go away afterw
   await expect(page.getByRole('alert')).toHaveCount(0);
   await expect(page.locator('#player-panel bdi')).toHaveText(['Bo', 'Ada']);
   await expect(host.questionText).toHaveValue('Draft question');
+});
+
+test('a player page from a node without a primary dials the other nodes', async ({ page, cluster, room }) => {
+  const joinUrl = await room.createJoinUrl('ada', cluster.nodes[0].http_url);
+  cluster.nodes.slice(1).forEach((node) => cluster.killNode(node));
+  const player = await PlayerPage.create(page);
+
+  await page.goto(joinUrl);
+
+  await expect.poll(() => new Set(player.socketUrls).size).toBe(3);
 });

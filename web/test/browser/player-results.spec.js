@@ -133,6 +133,21 @@ test('a false start, a pass and an expired time limit are told apart', async ({ 
   await expect(ada.outcome).toContainText(/Time ran out.*Nobody won/s);
 });
 
+test('another device shows a pass before the ruling', async ({ room, joinPlayer }) => {
+  const first = await joinPlayer('ada');
+  await joinPlayer('rival');
+  await room.openQuestion({ answer_window_ms: 60_000 });
+  await expect(async () => {
+    if (await first.page.locator('#pass').isVisible()) await first.page.click('#pass');
+    await expect(first.outcome).toContainText('You passed', { timeout: 1000 });
+  }).toPass();
+
+  const second = await joinPlayer('ada');
+
+  await expect(second.outcome).toContainText('Already passed');
+  await expect(second.page.locator('#controls:not([hidden]) .buzzer:enabled')).toHaveCount(0);
+});
+
 test('a player takes the seat back from another device', async ({ room, joinPlayer }) => {
   const [first, second] = [await joinPlayer('ada'), await joinPlayer('ada')];
   await room.openQuestion();

@@ -38,9 +38,31 @@ test('a backward step of the wall clock before the next document starts gains no
   assert.equal(events.answer[0].reaction_us, 2_150_000);
 });
 
+for (const { condition, stepMs, prompt } of [
+  { condition: 'an unobserved backward step', stepMs: -1000, prompt: { elapsed_us: 2_000_000 } },
+  { condition: 'a delayed first prompt', stepMs: 0, prompt: { elapsed_us: 5_800_000 } },
+]) {
+  test(`with min_elapsed_us, ${condition} does not change the reaction time`, (context) => {
+    const browser = new FakeBrowser(context);
+    browser.startRound();
+    browser.advanceTime(2000);
+    browser.timeOriginMs = browser.wallClockOffsetMs += stepMs;
+    const { player, events } = browser.startRound({ ...prompt, min_elapsed_us: 1_950_000 });
+    player.answer(browser.createInputEvent());
+    assert.equal(events.answer[0].reaction_us, 2_000_000);
+  });
+}
+
+test('a pass on another device closes the round', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player } = browser.startRound({ elapsed_us: 900_000, passed: true });
+  assert.equal(player.answer(browser.createInputEvent()), false);
+  assert.equal(player.getRound(1)?.passed, true);
+});
+
 test(
-  'a backward step that no document observes gains no time',
-  { todo: 'needs the age of the first prompt' },
+  'a backward step that no document observes gains no time without min_elapsed_us',
+  { todo: 'a node failure or failover loses the time of the first display' },
   (context) => {
     const browser = new FakeBrowser(context);
     browser.startRound();

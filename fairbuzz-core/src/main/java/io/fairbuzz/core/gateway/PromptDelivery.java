@@ -23,6 +23,8 @@ final class PromptDelivery {
     final long sentLatest;
     boolean awaited;
     boolean displayed;
+    /** Valid if {@link #displayed}. */
+    long displayedLatest;
     /** Whether the prompt counts as a probe. A client need not send {@code displayed}. */
     boolean displayExpected;
 
@@ -83,6 +85,7 @@ final class PromptDelivery {
     void recordDisplay(long arrivedEarliest, long arrivedLatest) {
         displayed = true;
         prober.recordProbeReply();
+        displayedLatest = arrivedLatest;
         if (kind == Kind.SOLE && question.getFanOutDelayMicros(sentLatest) <= DelayFlags.MAX_PROMPT_TRANSIT_MICROS) {
             prober.controlPings.limitRoundTrip(arrivedLatest - sentEarliest);
         } else if (kind != Kind.RESUMED && question.getFanOutDelayMicros(arrivedLatest) != Durations.UNKNOWN) {

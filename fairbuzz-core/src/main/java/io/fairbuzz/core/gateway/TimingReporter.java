@@ -42,6 +42,14 @@ final class TimingReporter {
         }
     }
 
+    /** Call before the detach. {@code delivery} is the connection's last prompt. */
+    void reportDisplay(@Nullable PromptDelivery delivery, long now) {
+        if (delivery != null && delivery.displayed && !delivery.question.closed && canReport()) {
+            stream.sendMessage(new GatewayMessage.ReportDisplay(
+                    handle, delivery.question.getNumber(), Math.max(0, now - delivery.displayedLatest)));
+        }
+    }
+
     private boolean canReport() {
         return stream.getProtocolVersion() >= NodeProtocol.VERSION_4;
     }

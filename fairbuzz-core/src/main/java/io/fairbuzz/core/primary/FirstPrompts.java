@@ -25,6 +25,9 @@ final class FirstPrompts {
     /** When each of those players was first sent the prompt, until a later session's timer starts at the opening. */
     private final Map<String, Long> promptTimesByPlayer = new HashMap<>();
 
+    /** The age of each player's earliest display that a gateway has reported. */
+    private final Map<String, RemoteReading> displayAgesByPlayer = new HashMap<>();
+
     FirstPrompts(String roomId, Question decided, CommitPipeline pipeline) {
         this.roomId = roomId;
         this.decided = decided;
@@ -66,6 +69,19 @@ final class FirstPrompts {
     /** Returns a time after the opening that precedes every timer of {@code player}, or {@link RemoteReading#NONE}. */
     long getFirstPromptTime(Player player) {
         return promptTimesByPlayer.getOrDefault(player.id, RemoteReading.NONE);
+    }
+
+    void recordDisplay(Player player, long ageMicros, long now) {
+        long minAgeMicros = ageMicros - ageMicros / RemoteReading.DRIFT_DIVISOR;
+        if (minAgeMicros >= getMinElapsedMicros(player, now)) {
+            displayAgesByPlayer.put(player.id, new RemoteReading(minAgeMicros, now));
+        }
+    }
+
+    /** Returns a lower bound on the time since any page of {@code player} displayed the prompt, or 0. */
+    long getMinElapsedMicros(Player player, long now) {
+        RemoteReading age = displayAgesByPlayer.get(player.id);
+        return age == null ? 0 : Math.max(0, age.getMinReading(now));
     }
 
     boolean followsPromptedSession(Player player, Participant participant) {

@@ -172,6 +172,14 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** The ending connection's page displayed the open question at least {@code ageMicros} ago. Needs protocol version 4. */
+    record ReportDisplay(int handle, int question, long ageMicros) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(47).writeNumber(handle).writeNumber(question).writeNumber(ageMicros);
+        }
+    }
+
     /** The connection's shortest recent round trip has become known or has changed. Needs protocol version 4. */
     record ReportRoundTrip(int handle, long roundTripMicros) implements GatewayMessage {
         @Override
@@ -206,6 +214,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 30 -> SubmitAnswer.read(reader, true);
             case 45 -> new ReportRoundTrip(reader.readInt(), reader.readLong());
             case 46 -> new ReportQuestionAge(reader.readInt(), reader.readInt(), reader.readLong());
+            case 47 -> new ReportDisplay(reader.readInt(), reader.readInt(), reader.readLong());
             case 55 -> new ReportAmbiguousClose(reader.readInt(), reader.readLong());
             case 56 -> new ReportTimeout(reader.readInt(), reader.readLong());
             case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());

@@ -109,20 +109,36 @@ public sealed interface PrimaryMessage extends Encodable {
      *
      * @param newSession whether the session differs from the one seated when the question opened
      * @param elapsedMicros an underestimate of the question's age
+     * @param minElapsedMicros a lower bound on the time since the player's first display, or 0, as before protocol version 4
      */
     record Resume(
             int handle,
             boolean eligible,
             boolean newSession,
             long elapsedMicros,
-
+            long minElapsedMicros,
             boolean passed,
             @Nullable JudgedAnswer judged)
             implements PrimaryMessage {
+        static Resume read(BinaryReader reader, long minElapsedMicros) {
+            return new Resume(
+                    reader.readInt(),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    reader.readLong(),
+                    minElapsedMicros,
+                    reader.readBoolean(),
+                    reader.readOptional(JudgedAnswer::read));
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(4)
-                    .writeNumber(handle)
+            if (minElapsedMicros == 0) {
+                writer.writeByte(4);
+            } else {
+                writer.writeByte(47).writeNumber(minElapsedMicros);
+            }
+            writer.writeNumber(handle)
                     .writeBoolean(eligible)
                     .writeBoolean(newSession)
                     .writeNumber(elapsedMicros)
@@ -198,14 +214,7 @@ public sealed interface PrimaryMessage extends Encodable {
             case 1 -> new Welcome(reader.readInt(), RoomSettings.read(reader));
             case 2 -> new Disconnect(reader.readInt(), reader.readEnum(DisconnectReason.values()));
             case 3 -> Prompt.read(reader, false);
-            case 4 ->
-                new Resume(
-                        reader.readInt(),
-                        reader.readBoolean(),
-                        reader.readBoolean(),
-                        reader.readLong(),
-                        reader.readBoolean(),
-                        reader.readOptional(JudgedAnswer::read));
+            case 4 -> Resume.read(reader, 0);
             case 5 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong(), 0);
             case 6 -> new Reply(reader.readInt(), reader.readInt(), reader.readOptionalEnum(RefusalReason.values()));
             case 7 -> new Ruling(SharedRuling.read(reader), reader.readList(RulingRecipient::read));
@@ -213,6 +222,7 @@ public sealed interface PrimaryMessage extends Encodable {
             case 21 -> new Outcome(reader.readInt(), OutcomeNotice.read(reader));
             case 30 -> Prompt.read(reader, true);
             case 31 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong(), reader.readLong());
+            case 47 -> Resume.read(reader, reader.readLong());
             case 70 -> new Media(MediaAnnouncement.read(reader), reader.readList(BinaryReader::readInt));
             default -> throw reader.createTagError(PrimaryMessage.class);
         };

@@ -18,6 +18,8 @@ final class TestConnection implements PlayerConnection {
     PlayerSession session;
     SharedPrompt prompt;
     long elapsedMicros;
+    long minElapsedMicros;
+    boolean passed;
     int pingCount;
     int controlPingId;
     long pongDelayMillis;
@@ -79,6 +81,14 @@ final class TestConnection implements PlayerConnection {
         }
         this.elapsedMicros = elapsedMicros;
         frames.add("prompt " + prompt.question());
+    }
+
+    @Override
+    public void sendResumedPrompt(
+            SharedPrompt prompt, boolean eligible, long elapsedMicros, long minElapsedMicros, boolean passed) {
+        this.minElapsedMicros = minElapsedMicros;
+        this.passed = passed;
+        sendPrompt(prompt, eligible, elapsedMicros);
     }
 
     @Override

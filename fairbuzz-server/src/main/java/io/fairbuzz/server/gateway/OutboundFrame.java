@@ -23,10 +23,13 @@ sealed interface OutboundFrame {
     }
 
     @SuppressWarnings("ArrayRecordComponent") // The prefix is shared and never modified.
-    record Prompt(byte[] prefix, String stamp, long elapsedMicros, boolean eligible) implements OutboundFrame {
+    record Prompt(
+            byte[] prefix, String stamp, long elapsedMicros, boolean eligible, long minElapsedMicros, boolean passed)
+            implements OutboundFrame {
         @Override
         public void appendPayload(JsonBuffer output) {
-            ServerMessageCodec.appendPromptSuffix(stamp, elapsedMicros, eligible, output.appendRaw(prefix));
+            ServerMessageCodec.appendResumeFields(minElapsedMicros, passed, output.appendRaw(prefix));
+            ServerMessageCodec.appendPromptSuffix(stamp, elapsedMicros, eligible, output);
         }
     }
 
