@@ -30,6 +30,7 @@ a `leave` frame, to which earlier nodes reply with a harmless error.
 ## A proxy that returns after 4 s
 
 A model tester of histories found that the seats of slow links were released after one allowance although a question awaited them,
-in 8 of 8 rooms. `explicit_leave` removes that for current clients. For the others, such a seat now stays while a question awaits it, like
-one that expires (`CloseCauseTest.normalCloseOfManyKeepsTheirSeatsWhileAQuestionAwaitsThem`). When many of them leave at once, that question
-now waits two allowances instead of one, and has no winner if no client remains.
+in 8 of 8 rooms. `explicit_leave` removes that for current clients.
+
+For the others, keeping such a seat while a question awaits it was tried and undone. After the last two players had really left, no client
+was heard, so the wait never ended, and a host that opened questions back to back stalled for over 10 minutes.

@@ -98,18 +98,18 @@ class CloseCauseTest {
     }
 
     @Test
-    void normalCloseOfManyKeepsTheirSeatsWhileAQuestionAwaitsThem() {
+    void normalCloseOfManyKeepsTheirSeatsForOneReconnectAllowance() {
         TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
         fastest.session.onNormalClose();
         shard.advanceMillis(100);
         neighbor.session.onNormalClose();
         shard.advanceMillis(1000);
         openQuestionAndAnswer();
-        shard.advanceMillis(14_000);
+        shard.advanceMillis(4000);
         assertWinAfterRejoin();
         assertThat(getSeatCount()).isEqualTo(3);
 
-        shard.advanceMillis(3700);
+        shard.advanceMillis(3200);
         assertThat(getSeatCount()).isEqualTo(2);
     }
 
