@@ -21,7 +21,9 @@ const ELECTION_WAIT_MS = 1000;
 const JOIN_MARGIN_MS = 1000;
 /** With one frozen node of three behind a load balancer, 8 attempts all reach it once in 6,561 reconnects. */
 const MAX_PARALLEL_ATTEMPT_COUNT = 8;
-const PARALLEL_ATTEMPT_INTERVAL_MS = 100;
+/** At a shorter interval, the clients that notice a failure first fill the proxy, which then refuses the others. */
+const PARALLEL_ATTEMPT_INTERVAL_MS = 300;
+const PARALLEL_SPAN_MS = MAX_PARALLEL_ATTEMPT_COUNT * PARALLEL_ATTEMPT_INTERVAL_MS;
 const REPLY_TIMEOUT_MS = 1500;
 const MAX_REPLY_TIMEOUT_DOUBLINGS = 3;
 const STANDBY_INTERVAL_MS = 5000;
@@ -211,7 +213,8 @@ export class ConnectionPool {
   #dialParallelAttempt() {
     const attempts = this.#connections.filter(({ isWelcomed }) => !isWelcomed);
     const nowMs = performance.now();
-    if (nowMs < this.#preferredUntilMs || nowMs >= this.#staggerEndMs || this.#staggerEndMs === Infinity) return;
+    const endMs = this.#staggerEndMs - STAGGER_SPAN_MS + PARALLEL_SPAN_MS;
+    if (nowMs < this.#preferredUntilMs || nowMs >= endMs || endMs === Infinity) return;
     if (attempts.length >= MAX_PARALLEL_ATTEMPT_COUNT || attempts.some(({ isOpen }) => isOpen)) return;
     const [{ endpoint, dialedAtMs, overdueAtMs }] = attempts;
     const delayMs = dialedAtMs + attempts.length * PARALLEL_ATTEMPT_INTERVAL_MS - nowMs;
@@ -250,6 +253,8 @@ export class ConnectionPool {
         this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
         this.#isFastLink = this.#lastHandshakeMs < SLOW_HANDSHAKE_MS;
         if (this.#isFastLink && this.#nextDialAtMs === this.#staggerEndMs) this.#nextDialAtMs += ELECTION_WAIT_MS;
+        // Parallel attempts share a deadline only for their handshakes.
+        connection.overdueAtMs = Math.max(connection.overdueAtMs, connection.dialedAtMs + this.#getAttemptTimeoutMs());
         connection.send(this.#listener.createJoin());
       },
       onMessage: (message) => this.#handleMessage(connection, message),

@@ -266,10 +266,10 @@ test('an attempt that the browser queued behind a failed one gets a whole timeou
     .acceptJoin({ endpoints: [ENDPOINTS[0]] })
     .closeFromServer();
   const failingSocket = browser.getLastSocket();
-  browser.advanceTime(100);
+  browser.advanceTime(300);
   const queuedSocket = browser.getLastSocket();
   assert.notEqual(queuedSocket, failingSocket);
-  browser.advanceTime(2600);
+  browser.advanceTime(2400);
   failingSocket.closeFromServer();
   browser.advanceTime(3600);
   assert.equal(queuedSocket.clientCloseCode, undefined);
