@@ -71,10 +71,13 @@ function addListeners(player) {
     displayed = { question };
   }
 
+  let wasConnected = false;
   player.on('state', (state) => {
-    // An ended session gets no further judgements. Only a closed room's outcomes are final.
-    if (describeConnection(state).detail && player.closeReason !== 'room_closed') corrections.clearRows();
-    if (player.closeReason === 'room_closed') replaceQuestion(0);
+    // Neither an ended session nor a reconnect to a closed room gets further judgements.
+    const hasFinalOutcomes = wasConnected && player.closeReason === 'room_closed';
+    wasConnected = state === 'connected';
+    if (hasFinalOutcomes) replaceQuestion(0);
+    else if (describeConnection(state).detail) corrections.clearRows();
     showConnectionState(state, player.closeReason);
   });
   player.on('welcome', (welcome) => {

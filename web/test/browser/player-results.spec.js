@@ -264,3 +264,28 @@ test('an unread win stays listed after the room closes', async ({ room, page }) 
   await expect(page.locator('#corrections')).toContainText('Question 1: You won!');
   await expect(page.locator('#corrections')).toBeVisible();
 });
+
+test('a page that reconnects to a closed room lists no win', async ({ room, page }) => {
+  const player = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('ada'));
+  await room.openQuestion();
+  await expect.poll(() => player.sentMessages.some(({ type }) => type === 'displayed')).toBe(true);
+  await player.buzzer.click();
+  await expect(player.outcome).toContainText('You won!');
+  await page.evaluate(() => {
+    Object.defineProperty(document, 'hidden', { value: true });
+    globalThis.WebSocket = class extends WebSocket {
+      /** @param {string | URL} url */
+      constructor(url) {
+        super(`${url}-missing`);
+      }
+    };
+    dispatchEvent(new Event('online'));
+  });
+  await expect(player.connection).toContainText('Reconnecting');
+  await room.callApi('POST', 'close');
+
+  await page.evaluate(() => void (globalThis.WebSocket = Object.getPrototypeOf(WebSocket)));
+
+  await expect(player.outcome).toContainText('Quiz over');
+  await expect(page.locator('#corrections')).toBeHidden();
+});

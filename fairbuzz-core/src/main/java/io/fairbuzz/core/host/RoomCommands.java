@@ -227,7 +227,17 @@ public final class RoomCommands {
                 wrapRecord(writeId, new LogRecord.SetBan(ban.roomId(), ban.playerId(), ban.reason())),
                 reply,
                 releaseSeat);
-        releaseSeat.run();
+        if (!mayBeClosed(ban.roomId())) {
+            releaseSeat.run();
+        }
+    }
+
+    /** Returns whether the room can be closed when a record that is proposed now applies. */
+    private boolean mayBeClosed(String roomId) {
+        Room room = state.findRoom(roomId);
+        return (room != null && room.isClosed())
+                || primary.hasPendingRecord(record -> record instanceof LogRecord.CloseRoom close
+                        && close.roomId().equals(roomId));
     }
 
     private void releaseSeatIfBanned(String roomId, String playerId) {
@@ -236,14 +246,18 @@ public final class RoomCommands {
         }
     }
 
-    /** Proposes the release of the seat with the removal, so that no join comes between them. */
+    /** Proposes the release of the seat with the removal, so that no join comes between them, unless a close may refuse it. */
     private void removePlayer(HostRequest.RemovePlayer remove, @Nullable String writeId, Consumer<HostReply> reply) {
-        primary.removePlayer(remove.roomId(), remove.playerId(), false);
+        Runnable releaseSeat = () -> primary.removePlayer(remove.roomId(), remove.playerId(), false);
+        boolean mayBeRefused = mayBeClosed(remove.roomId());
+        if (!mayBeRefused) {
+            releaseSeat.run();
+        }
         updateRoster(
                 remove.roomId(),
                 wrapRecord(writeId, new LogRecord.RemovePlayer(remove.roomId(), remove.playerId())),
                 reply,
-                () -> {});
+                mayBeRefused ? releaseSeat : () -> {});
     }
 
     private void updateRoster(String roomId, LogRecord record, Consumer<HostReply> reply, Runnable updateConnections) {

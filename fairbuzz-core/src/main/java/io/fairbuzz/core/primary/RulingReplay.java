@@ -77,6 +77,13 @@ final class RulingReplay {
         }
     }
 
+    /** Appends the outcomes of the recently judged questions, as for a connection that missed their announcement. */
+    void appendRecentOutcomes(Attachment attachment) {
+        for (OutcomeNotice notice : getRecentNotices().values()) {
+            attachment.stream.appendMessage(new PrimaryMessage.Outcome(attachment.handle, notice));
+        }
+    }
+
     /**
      * Returns the earliest question whose ruling the session of a new connection may have missed. A response to a
      * question confirms the rulings before it, because they precede its prompt on every connection.

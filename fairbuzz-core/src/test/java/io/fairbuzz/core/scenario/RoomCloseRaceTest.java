@@ -1,0 +1,49 @@
+package io.fairbuzz.core.scenario;
+
+import static io.fairbuzz.core.scenario.ShardFixture.ROOM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.host.HostRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RoomCloseRaceTest {
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection ana = shard.joinPlayer(shard.gatewayA, "ana");
+
+    /** An open question refuses the close. */
+    @ParameterizedTest
+    @CsvSource({"true, false, ROOM_CLOSED", "false, false, ROOM_CLOSED", "true, true, BANNED", "false, true, REMOVED"})
+    void onlyAnEffectiveWriteSetsTheCloseReason(boolean bans, boolean hasOpenQuestion, String expectedReason) {
+        if (hasOpenQuestion) {
+            shard.openQuestion(1, 10_000);
+        }
+        shard.advanceMillis(200);
+        shard.commitsHeld = true;
+        shard.submitRequest(new HostRequest.CloseRoom(ROOM));
+        shard.submitRequest(
+                bans ? new HostRequest.SetBan(ROOM, "ana", "reason") : new HostRequest.RemovePlayer(ROOM, "ana"));
+        shard.commitsHeld = false;
+        shard.advanceMillis(200);
+
+        assertThat(ana.frames).endsWith("close " + expectedReason);
+    }
+
+    @Test
+    void aReplayedConnectionGetsAMissedJudgementBeforeTheClose() {
+        shard.openQuestion(1, 1_000);
+        shard.advanceMillis(500);
+        ana.sendAnswer(300);
+        shard.advanceMillis(500);
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(5_000);
+        shard.judgeQuestion("ana");
+        shard.submitRequest(new HostRequest.CloseRoom(ROOM));
+        shard.advanceMillis(100);
+        shard.gatewayA.paused = false;
+        shard.advanceMillis(1_300);
+
+        assertThat(ana.frames).endsWith("outcome 1 count=1", "close ROOM_CLOSED");
+    }
+}
