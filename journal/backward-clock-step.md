@@ -11,7 +11,12 @@ rounding, and `elapsed_us` decides.
 
 **Cost.** One timer during a question, and up to 100 ms for a player who reloads after a slightly delayed prompt.
 
-**Still open.** No page observes a step between the old document's last check and the new one's start. Detecting it needs the
-question's age in the first prompt. Guessing that age from the connection's silence would count a stalled primary as reaction time.
+**A step that no page observes.** When a connection ends during a question, its gateway reports how long ago `displayed` arrived.
+The next session's prompt has that age as `min_elapsed_us`. It is a lower bound, so a stored time below it proves a step, and
+`elapsed_us` decides. Rejected: the question's age in the first prompt, which would count that prompt's link delay as reaction
+time, and a reply to each `displayed`, which adds a frame for each player to the burst.
 
-**Test.** The first tests of `reloads.test.js`; the open part is marked `todo` there.
+**Still open.** A step shorter than a round trip stays within the bound. There is no bound if the old connection's end is not
+noticed, or its gateway or the primary fails, because the report is not logged.
+
+**Test.** `ResumedPromptTest` and the first tests of `reloads.test.js`; the open part is marked `todo` there.

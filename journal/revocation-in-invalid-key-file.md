@@ -10,5 +10,7 @@
   `status` and the log name the refused keys by position.
 - **Follow-up:** a model tester of this fix found that a file cut off inside a last `api_keys` list revoked every key. A list that
   does not end in the text now revokes nothing.
-- **Test:** `ClientSecurityTest`, the two tests of invalid files.
+- **Comments:** a key in a comment or an unknown field, which both make the file invalid, was still found in the text. A key now
+  counts only as a whole value in its list, outside comments. If the list's name is absent, it may be misspelled, and any field counts.
+- **Test:** `ClientSecurityTest`, the tests of invalid files.
 - **Cost:** The files are read every second instead of every 2 s.

@@ -7,8 +7,7 @@ disqualification. A removed player kept "You win it!", and a pass from another d
 page ignored `you.passed`.
 
 **Fix.** A judgement, win or refusal that was shown for under 2 s, or on a hidden page, moves to the list of earlier questions, as
-does one that arrives after the next prompt. The list is cleared when the session ends, unless the room has closed. Still open:
-another device shows live choices after a pass, because no frame reports it before the ruling; the answer is refused as
-`already_passed`.
+does one that arrives after the next prompt. The list is cleared when the session ends, unless the room has closed. Another
+device also showed live choices after a pass, because no frame reported it before the ruling. Its prompt now has `passed`.
 
 **Test.** The last tests of `player-results.spec.js` and `player-notices.test.js`.
