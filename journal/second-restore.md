@@ -3,5 +3,6 @@
 - **Found by** the author of the restore, and shown by a tester of backups.
 - **Symptom.** Saved cursors skipped `room_closed` of 12 of 60 new rooms, and lost rulings gave 404.
 - **Cause.** The first shard ID depended on the file alone, so two clusters had equal partitions.
-- **Fix.** It counts the seconds since 2025, which fit the 9 digits of a room ID until 2056. Adding a reserve to the IDs in the file would make restores of a restored cluster collide for hours. Cost: room IDs are 3 characters longer. IDs can still repeat if the clock is wrong, or if a restored cluster has more shards than seconds pass until the next restore.
+- **Fix.** It counts the seconds since 2025, which fit the 9 digits of a room ID until 2056. Adding a reserve to the IDs in the file would make restores of a restored cluster collide for hours. Cost: room IDs are 3 characters longer. IDs can still repeat if the clock shows the time of an earlier restore, or if a restored cluster has more shards than seconds pass until the next restore.
+- **Wrong clocks.** The first fix took a constant if the clock was outside 2025 to 2056, or behind the backup's shard IDs, so two such restores always collided. The first case is now refused. In the second, which also follows a recovery of a newly restored cluster, the seconds modulo 10^7 are added.
 - **Test.** `BackupFileTest`.

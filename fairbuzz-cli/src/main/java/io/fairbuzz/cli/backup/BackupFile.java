@@ -35,6 +35,8 @@ public final class BackupFile implements Closeable {
     /** The original cluster may have created shards after the backup; their IDs stay unused. */
     private static final int RESERVED_SHARD_COUNT = 10_000;
 
+    private static final int OFFSET_CYCLE_SECONDS = 10_000_000;
+
     private static final Instant SHARD_ID_EPOCH = Instant.parse("2025-01-01T00:00:00Z");
 
     /** {@code pageCounts} is by shard ID. {@code signingKeyId} names the key that signed the cluster's certificates; null in version 1. */
@@ -74,13 +76,19 @@ public final class BackupFile implements Closeable {
 
     /**
      * Returns an ID above those of the original cluster and of every earlier restore, of which the backup knows nothing. It counts
-     * seconds, because no cluster lastingly creates a shard in each. A clock that is behind {@code maxShardId} is not used.
+     * seconds, because no cluster lastingly creates a shard in each. If {@code maxShardId} is ahead of the clock, the seconds count
+     * from it, in cycles of {@link #OFFSET_CYCLE_SECONDS}.
      */
     static int computeFirstShardId(int maxShardId, Instant now) {
         long elapsedSeconds = Duration.between(SHARD_ID_EPOCH, now).toSeconds();
-        return elapsedSeconds > maxShardId && elapsedSeconds <= ClusterConfig.MAX_FIRST_SHARD_ID
-                ? (int) elapsedSeconds
-                : maxShardId + RESERVED_SHARD_COUNT;
+        if (elapsedSeconds < 0 || elapsedSeconds > ClusterConfig.MAX_FIRST_SHARD_ID) {
+            throw new IllegalArgumentException(
+                    "a restore derives its shard IDs from this machine's clock, which is wrong: now=" + now);
+        }
+        return (int)
+                (elapsedSeconds > maxShardId
+                        ? elapsedSeconds
+                        : maxShardId + RESERVED_SHARD_COUNT + elapsedSeconds % OFFSET_CYCLE_SECONDS);
     }
 
     Path getPath() {

@@ -7,7 +7,10 @@ import java.util.Objects;
 /** The recoveries after which a shard may lack committed records. One thread writes, and any may read. */
 public final class HistoryLossStore {
     /** Exceeds the number of events that a surviving replica can have missed. */
-    private static final long GAP_LENGTH_PER_EPOCH = 1L << 32;
+    private static final long MIN_GAP_LENGTH = 1L << 32;
+
+    /** Separates the positions of two recoveries from one log, whose epochs are random. */
+    private static final long GAP_LENGTH_PER_EPOCH = 1L << 18;
 
     private final KeyValueStore store;
     private final RestoreStore restore;
@@ -29,10 +32,11 @@ public final class HistoryLossStore {
                 new BinaryWriter().writeNumber(epoch).toByteArray());
     }
 
-    /** Skips the positions that {@code epochCount} lost histories may have used after {@code lastPosition}. */
+    /** Skips the positions that the lost histories of {@code epochCount} epochs may have used after {@code lastPosition}. */
     public void addFeedGap(long lastPosition, long epochCount) {
-        long resumePosition =
-                FeedGap.getNextPosition(restore.listGaps(), lastPosition) + epochCount * GAP_LENGTH_PER_EPOCH;
+        long resumePosition = FeedGap.getNextPosition(restore.listGaps(), lastPosition)
+                + MIN_GAP_LENGTH
+                + epochCount * GAP_LENGTH_PER_EPOCH;
         store.put(ArchiveKeys.createFeedGapKey(lastPosition), new FeedGap(lastPosition, resumePosition).encode());
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,11 @@ public record RecoveryPlan(
         @Nullable HistoryReset reset) {
     /** {@code peerNodes} are the nodes to which the operator can send the plan. {@code mappedNodes} are the group's replicas in the newest known map. {@code reports} must not be empty. */
     public static RecoveryPlan createPlan(
-            List<ReplicaReport> reports, List<String> lostNodes, Set<String> peerNodes, List<String> mappedNodes) {
+            List<ReplicaReport> reports,
+            List<String> lostNodes,
+            Set<String> peerNodes,
+            List<String> mappedNodes,
+            RandomGenerator random) {
         String conflict = findConflict(reports, lostNodes);
         if (conflict != null) {
             return createRefusal(conflict);
@@ -74,7 +79,8 @@ public record RecoveryPlan(
             long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
             long commitIndex =
                     reports.stream().mapToLong(ReplicaReport::commitIndex).max().orElseThrow();
-            reset = new HistoryReset(best.lastLogPosition(), commitIndex, maxTerm + ResetEpochs.LENGTH, survivorList);
+            reset = new HistoryReset(
+                    best.lastLogPosition(), commitIndex, ResetEpochs.createResetTerm(maxTerm, random), survivorList);
         }
         Set<String> unlistedNodes = new TreeSet<>(reset == null && !quorumLost ? waitingNodes : survivors);
         unlistedNodes.removeAll(peerNodes);

@@ -51,13 +51,28 @@ final class RestoredShards {
 
     /** Returns the newest claim of {@code keyHash} in the backup, unless the backup lacks its room. Fails while a restore is unfinished. */
     CompletableFuture<Optional<RoomClaim>> findClaim(String keyHash) {
-        CompletableFuture<Optional<RoomClaim>> result = CompletableFuture.completedFuture(Optional.empty());
-        for (int shard : listShardIds()) {
-            result = result.thenCombine(findClaim(shard, keyHash), (earlier, later) -> later.or(() -> earlier));
+        List<Integer> shardIds = listShardIds().stream()
+                .filter(shard -> !finishedStates.containsKey(shard)
+                        || finishedStates.get(shard).hasRoomClaims())
+                .toList();
+        return RoomClaims.findLastClaim(shards, shardIds, keyHash).thenCompose(this::resolveClaim);
+    }
+
+    /** Follows the successors of a room that a recovery has lost, up to one that is in the backup. */
+    private CompletableFuture<Optional<RoomClaim>> resolveClaim(Optional<RoomClaim> claim) {
+        if (claim.isEmpty()) {
+            return CompletableFuture.completedFuture(claim);
         }
-        return result.thenCompose(claim -> claim.isEmpty()
-                ? CompletableFuture.completedFuture(claim)
-                : isInBackup(claim.get().roomId()).thenApply(isInBackup -> claim.filter(_ -> isInBackup)));
+        String roomId = claim.get().roomId();
+        List<Integer> shardIds = listShardIds().stream()
+                .filter(shard -> shard == RoomIds.parseShard(roomId))
+                .toList();
+        return isInBackup(roomId)
+                .thenCompose(isInBackup -> isInBackup
+                        ? CompletableFuture.completedFuture(claim)
+                        : RoomClaims.findLastClaim(shards, shardIds, RoomClaim.computeSuccessorKeyHash(roomId))
+                                .thenCompose(successor -> resolveClaim(successor.map(next ->
+                                        new RoomClaim(next.roomId(), claim.get().bodyHash())))));
     }
 
     /** A key is stored before its room, and exported after it. A deleted room is in the backup. */
@@ -70,14 +85,6 @@ final class RestoredShards {
                                                 || refusal.getCode() == ErrorCode.ROOM_DELETED)
                                 ? CompletableFuture.completedFuture(refusal.getCode() == ErrorCode.ROOM_DELETED)
                                 : CompletableFuture.failedFuture(failure));
-    }
-
-    private CompletableFuture<Optional<RoomClaim>> findClaim(int shard, String keyHash) {
-        HostReply.RestoreState state = finishedStates.get(shard);
-        return state != null && !state.hasRoomClaims()
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : shards.callRooms(shard, new HostRequest.FindRoomClaim(keyHash))
-                        .thenApply(reply -> Optional.ofNullable(((HostReply.FoundClaim) reply).claim()));
     }
 
     /** Returns the sentences for the cluster's status. */

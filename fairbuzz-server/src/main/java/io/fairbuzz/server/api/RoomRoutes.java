@@ -7,7 +7,6 @@ import static io.fairbuzz.server.api.RouteParameters.parseListLimit;
 
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
-import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedRoom;
@@ -25,7 +24,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class RoomRoutes {
 
     private final ShardCalls shards;
-    private final RestoredShards restoredShards;
+    private final RoomClaims claims;
     private final ClusterView cluster;
     private final RoomPlacer placer;
     private final EndpointSelector endpoints;
@@ -53,7 +51,7 @@ final class RoomRoutes {
             int defaultRetentionSeconds,
             Executor workers) {
         this.shards = shards;
-        this.restoredShards = restoredShards;
+        this.claims = new RoomClaims(shards, restoredShards, cluster);
         this.cluster = cluster;
         this.placer = placer;
         this.endpoints = new EndpointSelector(cluster);
@@ -84,28 +82,17 @@ final class RoomRoutes {
                 .thenApply(creation -> describeCreation(creation.roomId(), key != null && creation.retry()));
     }
 
-    /** Returns the room that {@code key} names. The first writable shard, which stays the first as the cluster grows, decides: it adopts the claim of a restored backup unless it has its own. */
+    /** Returns the room that {@code key} names. */
     private CompletableFuture<String> claimRoomId(String key, RoomClaim claim) {
-        int shard = cluster.getShardIds().stream()
-                .filter(id -> !cluster.isReadOnly(id))
-                .findFirst()
-                .orElseThrow();
-        String keyHash = HexFormat.of().formatHex(Sha256.hashText(key));
-        return restoredShards
-                .findClaim(keyHash)
-                .thenCompose(restoredClaim ->
-                        shards.callShard(shard, new HostRequest.ClaimRoomId(keyHash, restoredClaim.orElse(claim))))
-                .thenApply(reply -> ((HostReply.Claimed) reply).claim())
-                .thenApply(firstClaim -> {
-                    if (!firstClaim.roomId().equals(claim.roomId())) {
-                        placer.releaseRoom(claim.roomId());
-                    }
-                    if (!firstClaim.bodyHash().equals(claim.bodyHash())) {
-                        throw new ApiException(
-                                ErrorCode.BODY_DIFFERS, "idempotency_key was first used with a different body");
-                    }
-                    return firstClaim.roomId();
-                });
+        return claims.claimKey(key, claim).thenApply(firstClaim -> {
+            if (!firstClaim.roomId().equals(claim.roomId())) {
+                placer.releaseRoom(claim.roomId());
+            }
+            if (!firstClaim.bodyHash().equals(claim.bodyHash())) {
+                throw new ApiException(ErrorCode.BODY_DIFFERS, "idempotency_key was first used with a different body");
+            }
+            return firstClaim.roomId();
+        });
     }
 
     private static FullHttpResponse describeCreation(String roomId, boolean retry) {

@@ -6,6 +6,7 @@ import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -98,7 +99,7 @@ public record RecoveryOverride(
                         false,
                         survivors.isEmpty()
                                 ? "NOT recovered, because all its replicas " + replicas
-                                        + " are lost. Start those nodes with empty disks and repeat the command, or restore a backup"
+                                        + " are lost. Start those nodes with empty disks and repeat the command without them in --lost, or restore a backup"
                                 : "NOT recovered, because --peers lacks its survivors " + survivors));
             }
         });
@@ -127,7 +128,11 @@ public record RecoveryOverride(
                     id,
                     new GroupPlan(
                             RecoveryPlan.createPlan(
-                                    reports, lostNodes, peerNodes, mappedReplicas.getOrDefault(id, List.of())),
+                                    reports,
+                                    lostNodes,
+                                    peerNodes,
+                                    mappedReplicas.getOrDefault(id, List.of()),
+                                    new SecureRandom()),
                             reports));
         });
         return plans;

@@ -2,10 +2,13 @@ package io.fairbuzz.server.api;
 
 import static io.fairbuzz.server.api.ApiServer.ROOM_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.server.cluster.ClusterView;
+import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 class RoomCreationTest {
+    private static final String OTHER_ROOM_ID = "r2-0123456789abcdef";
+
     private final Map<String, RoomClaim> claims = new ConcurrentHashMap<>();
     private final Set<String> roomIds = ConcurrentHashMap.newKeySet();
 
@@ -32,6 +37,80 @@ class RoomCreationTest {
             assertThat(firstRetry.statusCode()).isEqualTo(201);
             assertThat(secondRetry.statusCode()).isEqualTo(200);
             assertThat(secondRetry.body()).isEqualTo(firstRetry.body()).contains(roomIds);
+        }
+    }
+
+    @Test
+    void keyOfASurvivingRoomOutlastsTheRecoveryOfTheFirstShard() {
+        assertThat(repeatClaimAfterRecovery(true).roomId()).isEqualTo(ROOM_ID);
+    }
+
+    /** Expected to fail: only the lost shard held the key. */
+    @Test
+    void keyFromBeforeTheUpgradeOutlastsTheRecoveryOfTheFirstShard() {
+        String roomId = repeatClaimAfterRecovery(false).roomId();
+        assertThatThrownBy(
+                        () -> assertThat(roomId).isEqualTo(ROOM_ID),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static RoomClaim repeatClaimAfterRecovery(boolean upgradedAtCreation) {
+        Map<Integer, RoomClaim> claimsByShard = new ConcurrentHashMap<>();
+        FakeCluster cluster = new FakeCluster(3);
+        if (upgradedAtCreation) {
+            cluster.raiseProtocolVersion();
+        }
+        try (ApiServer server = new ApiServer() {
+            @Override
+            public CompletableFuture<HostReply> sendRequest(int shardId, HostRequest request) {
+                return CompletableFuture.completedFuture(
+                        switch (request) {
+                            case HostRequest.ClaimRoomId claim ->
+                                new HostReply.Claimed(claimsByShard.computeIfAbsent(shardId, _ -> claim.claim()));
+                            case HostRequest.FindRoomClaim _ -> new HostReply.FoundClaim(claimsByShard.get(shardId));
+                            default ->
+                                new HostReply.Failure(
+                                        claimsByShard.isEmpty()
+                                                ? HostReply.Reason.ROOM_NOT_FOUND
+                                                : HostReply.Reason.DATA_MAY_BE_LOST);
+                        });
+            }
+        }) {
+            ShardCalls shards = new ShardCalls(server, cluster.getView(), cluster);
+            RoomClaims roomClaims =
+                    new RoomClaims(shards, new RestoredShards(shards, cluster.getView(), _ -> {}), cluster.getView());
+            roomClaims.claimKey("k", new RoomClaim(ROOM_ID, "00")).join();
+            cluster.raiseProtocolVersion();
+            claimsByShard.remove(0);
+            return roomClaims.claimKey("k", new RoomClaim(OTHER_ROOM_ID, "00")).join();
+        }
+    }
+
+    @Test
+    void restoredKeyNamesTheSuccessorOfItsLostRoom() {
+        FakeCluster cluster = new FakeCluster(3);
+        cluster.raiseProtocolVersion();
+        ClusterView restoredView = (ClusterView) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ClusterView.class},
+                (_, method, arguments) ->
+                        method.getName().equals("isReadOnly") ? true : method.invoke(cluster.getView(), arguments));
+        String successorKeyHash = RoomClaim.computeSuccessorKeyHash(ROOM_ID);
+        claims.put("ab", new RoomClaim(ROOM_ID, "00"));
+        claims.put(successorKeyHash, new RoomClaim(OTHER_ROOM_ID, successorKeyHash));
+        try (ApiServer server = new ApiServer()) {
+            server.shard = request -> CompletableFuture.completedFuture(
+                    switch (request) {
+                        case HostRequest.FindRoomClaim find -> new HostReply.FoundClaim(claims.get(find.keyHash()));
+                        case HostRequest.GetRoom read
+                        when read.roomId().equals(OTHER_ROOM_ID) -> new HostReply.Pending();
+                        default -> new HostReply.Failure(HostReply.Reason.NOT_IN_BACKUP);
+                    });
+            RestoredShards restoredShards =
+                    new RestoredShards(new ShardCalls(server, restoredView, cluster), restoredView, _ -> {});
+
+            assertThat(restoredShards.findClaim("ab").join()).contains(new RoomClaim(OTHER_ROOM_ID, "00"));
         }
     }
 
