@@ -31,7 +31,7 @@ class PolicySimulationTest {
     @Test
     void onlyTheOracleIgnoresVanishedPlayers() throws IOException {
         assertThat(simulateRule(Rule.ORACLE, 20, 0.01).getMeanWaitMillis()).isCloseTo(20, within(0.1));
-        assertThat(simulateRule(Rule.FAIRBUZZ, 20, 0.01).getMeanWaitMillis()).isBetween(1000.0, 2200.0);
+        assertThat(simulateRule(Rule.FAIRBUZZ, 20, 0.01).getMeanWaitMillis()).isBetween(2000.0, 3200.0);
     }
 
     /** 70% of the players have a round trip of 20 ms, and the others one of {@code otherRttMillis}. */

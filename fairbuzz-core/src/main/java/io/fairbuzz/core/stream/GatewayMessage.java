@@ -156,11 +156,11 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
-    /** Precedes the {@link Detach} of a silent connection, whose client may need {@code waitMicros} more to join again. Needs protocol version 4. */
-    record ReportTimeout(int handle, long waitMicros) implements GatewayMessage {
+    /** Precedes the {@link Detach} of a connection that the gateway has closed for its silence. Needs protocol version 4. */
+    record ReportTimeout(int handle) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(56).writeNumber(handle).writeNumber(waitMicros);
+            writer.writeByte(56).writeNumber(handle);
         }
     }
 
@@ -216,7 +216,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 46 -> new ReportQuestionAge(reader.readInt(), reader.readInt(), reader.readLong());
             case 47 -> new ReportDisplay(reader.readInt(), reader.readInt(), reader.readLong());
             case 55 -> new ReportAmbiguousClose(reader.readInt(), reader.readLong());
-            case 56 -> new ReportTimeout(reader.readInt(), reader.readLong());
+            case 56 -> new ReportTimeout(reader.readInt());
             case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());
             default -> throw reader.createTagError(GatewayMessage.class);
         };

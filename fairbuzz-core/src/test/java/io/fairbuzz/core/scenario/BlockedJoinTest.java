@@ -29,6 +29,23 @@ class BlockedJoinTest {
     }
 
     @Test
+    void repeatedResetsExcuseNoDelayOfAConnectionThatTheyDidNotEnd() {
+        fastest.session.onClosed(false);
+        other.session.onClosed(false);
+        TestConnection rejoined = shard.joinPlayer(shard.gatewayB, "other");
+        TestConnection closing = shard.joinPlayer(shard.gatewayA, "fastest");
+        shard.advanceMillis(4000);
+        closing.session.onClosed(false);
+        shard.advanceMillis(2500);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        rejoined.sendAnswer(300);
+        shard.advanceMillis(200);
+
+        assertThat(shard.getAnswer(1, "other").judged().evidence().failover()).isFalse();
+    }
+
+    @Test
     void youngConnectionThatOutlivesTheResetsKeepsTheClockRunning() {
         TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
         shard.advanceMillis(1000);

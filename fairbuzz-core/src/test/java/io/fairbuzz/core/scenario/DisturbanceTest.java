@@ -170,11 +170,11 @@ class DisturbanceTest {
     }
 
     @Test
-    void loneSilentPlayerIsClosedAfterOneReconnectAllowanceAndThenAwaitedForOneJoin() {
+    void loneSilentPlayerIsClosedAfterOneReconnectAllowanceAndThenAwaitedForAnother() {
         shard.advanceMillis(5000);
         fastest.silent = true;
         openQuestionAndAnswer();
-        shard.advanceMillis(12_300);
+        shard.advanceMillis(15_900);
         assertThat(fastest.frames).endsWith("close IDLE_TIMEOUT");
         assertThat(other.frames).endsWith("receipt 300");
         shard.advanceMillis(400);

@@ -188,6 +188,18 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(slower.ruling).isNotNull());
     }
 
+    /** No reply is overdue yet when the wait ends. */
+    @Test
+    void playerIsAwaitedIfEveryNodeStallsJustBeforeTheAllowanceEnds() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        shard.advanceMillis(8000);
+        slower.silent = true;
+        shard.advanceMillis(3000);
+
+        expectFailure(() -> assertThat(slower.ruling).isNull());
+    }
+
     private TestConnection openQuestionWithSlowerAnswer() {
         TestConnection slower = shard.joinPlayer(shard.gatewayB, "slower");
         shard.advanceMillis(5000);

@@ -101,11 +101,25 @@ class SilentConnectionTest {
         assertWinOn(replacement);
     }
 
+    /** The client of a stalled uplink gets pings until the close, which a stall can hold too. */
     @Test
-    void vanishedPlayerHoldsOneQuestionForAboutOneReconnectAllowance() {
+    void wholeReconnectAllowanceFollowsTheCloseOfASilentConnection() {
         fastest.silent = true;
         openQuestionAndAnswer();
-        shard.advanceMillis(8500);
+        shard.advanceMillis(3600);
+        assertThat(fastest.frames).endsWith("close IDLE_TIMEOUT");
+        shard.advanceMillis(7900);
+        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "fastest");
+
+        assertThat(other.ruling).isNull();
+        assertWinOn(replacement);
+    }
+
+    @Test
+    void vanishedPlayerHoldsOneQuestionUntilOneReconnectAllowanceAfterTheClose() {
+        fastest.silent = true;
+        openQuestionAndAnswer();
+        shard.advanceMillis(11_900);
         assertThat(other.ruling).isNotNull();
 
         shard.advanceMillis(4000);
