@@ -8,6 +8,6 @@
   its node count as hearing, although no handshake could finish.
 - **Fix:** Only frames that complete a round trip count: pongs, `displayed` and joins.
 - **Test:** `DisturbanceTest.lostPlayerIsAwaitedWhileEveryDownlinkIsStalled`. The four seeds pass, and 1 of 35,000 fresh ones
-  failed, for another cause.
+  failed, [for another cause](wait-after-a-silent-close.md).
 - **Cost:** Not measured. If all clients of a node omit `displayed`, and prompts postpone their pings, it can count as unheard,
   which only lengthens waits.

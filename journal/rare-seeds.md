@@ -4,7 +4,7 @@
 
 Three or four of 100,000 seeds lost an eligible answer ([reconnect-wait.md](reconnect-wait.md)). A range takes 10 minutes on 6
 cores, so a variant of the simulation found the rarer kinds: always overlapping faults, at most 8 s apart, 73% of links at 800 to
-900 ms, and rooms of up to 7. It failed about 7 times as often. Below, its seeds are those from 30,000,000.
+900 ms, and rooms of up to 7. It failed about 7 times as often. Below, its seeds are those from 30,000,000 to 36,199,999.
 `experiments/simulation-stress.patch` has it.
 
 ## Causes in the product
@@ -24,7 +24,7 @@ cores, so a variant of the simulation found the rarer kinds: always overlapping 
 | 24060109 | A snapshot installation discarded the relations to other clocks, on the only replica that had not restarted | They are kept |
 
 Most changes move every seed, so the first seven rows and 9070445 were not confirmed by a replay. Each change has a test of its
-own, except those for 30006511 and 36066503. The first five rows and the hold were measured only together: over 5,000 seeds, the
+own; those for 30006511 (`roomWaitsWhileEveryRemainingConnectionIsAway`) and 36066503 (`silenceThatEndedBeforeThePromptIsNoDisturbance`) came later. The first five rows and the hold were measured only together: over 5,000 seeds, the
 mean question took 4,796 ms instead of 4,761 near a fault, and 2,793 instead of 2,782 otherwise, counting at most 30 s for each.
 
 Considered and not built:
@@ -70,6 +70,10 @@ silence whose members were closed.
 | 34,000,000 | 100,000 | About 1b20bb6 | 2 | 0 |
 | 35,000,000 | 60,000, stopped | About 30e0935 | 1 | 1 |
 | 36,000,000 | 200,000 | About 57d34dd | 3 | 0 |
+| 70,000,000 | 100,000 | fadc2b2, with 15,094 one-way stalls | 2: [resets as an excuse](resets-excused-a-delay.md) | 0 |
+
+Answers that a ruling at the wall-time limit lacks do not count as lost, because it names no winner. The range from 70,000,000 had 190,
+in 234 such rulings of 1,577,300.
 
 The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fix; the latter had three omitted causes.
 
@@ -85,10 +89,12 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
   Capping the usual round trip by that frame therefore changed nothing. A discount of 3% for the first 10 s (7aa6cbf) fixed the seed, but
   understated steady slow links in 901 of 100,000 others, and flagged honest players. So few samples cannot tell the two links apart.
 - 34078964 was accepted with a time 4 ms beyond the tolerance, because a new primary overestimates a question's age by the
-  possible drift.
+  possible drift. [One such margin is gone](drift-counted-twice.md).
 - 36025636 and 36047602 had `unverified_round_trip` although one replica had not restarted. It had started 0.5 to 1.4 s before the
   opening, and had not applied it from the log.
 - In 26018944, a connection failed while two rulings were delayed between nodes, and the next join replayed only the later one, as
   documented. The check took a delayed prompt for proof of a working path, so the change for 34054376 was too narrow.
   It now covers prompts and cutoff frames, which fixes 27054296; 26018944 was not replayed.
-- 501881 did not fail on any of three earlier commits, and was not traced.
+- 501881 passes on 59 commits of its period, and its original failure is not recorded.
+- Stress seed 83030395, on an uncommitted tree, had `unverified_round_trip` after two of three replicas restarted within 0.5 s of the
+  opening. Why the third had no bound was not traced; it may have got the opening in a snapshot.

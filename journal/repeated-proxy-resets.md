@@ -5,7 +5,7 @@
 **Cause.** Fiber players rejoined between two resets, so the shard heard clients and its reconnect clock ran, although no slow link could finish a join.
 
 **Fix.** The clock stops from a mass disconnect to each further disconnect while no connection of the shard is older than one join (4.6 s)
-or than the first reset. Without the second condition, a simulation seed reported a disturbance in a shard whose players had just joined.
+or than the first reset. Without the second condition, simulation seed 60000114 reported a disturbance in a shard whose players had just joined.
 
 **Considered.** Restarting the budget at each mass disconnect would let two clients hold a room until the wall-time limit. One lasting
 connection disproves the present rule, so resets of only some endpoints stop nothing: clients are expected to dial the others.

@@ -12,7 +12,8 @@ with a stalled uplink also kept getting pings, so it had no reason to dial again
 
 - A connection whose path was silent since the prompt gets the maximum allowance, and its answer is not refused for the delay.
 - While it is silent, it cannot expire or become away, unless control pongs show that only the page's script has stopped.
-- After 3 s of unanswered pings it is closed with 4002, and the player is awaited for the rest of one reconnect allowance.
+- After 3 s of unanswered pings it is closed with 4002, and the player is awaited for the rest of one reconnect allowance,
+  and [later for a whole one](wait-after-a-silent-close.md).
 - A pong that a stall held together with the prompt starts the answer window; before, it ended the wait.
 
 The comparison now only lengthens waits, and its confirmation code is gone.
