@@ -28,7 +28,7 @@ final class DigestInput {
     static byte[] encodeHeader(
             int format, String roomId, int question, long cutoffMicros, @Nullable String winner, int rankedCount) {
         return new DigestInput()
-                .writeString("fairbuzz-ruling-" + format)
+                .writeString(format == 1 ? "fairbuzz-ruling-1" : "fairbuzz-ruling-2")
                 .writeString(roomId)
                 .writeInt(question)
                 .writeLong(cutoffMicros)

@@ -2,7 +2,11 @@ package io.fairbuzz.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.model.CloseEvidence;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +48,25 @@ class WallTimeLimitTest {
         assertThat(ruling.header().summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
         assertThat(ruling.outcome().getWinnerId()).isEqualTo(expectedWinner);
         assertThat(shard.getAnswer(1, "other").outcome().rank()).isEqualTo(expectedWinner == null ? 0 : 1);
+    }
+
+    @Test
+    void rulingAtTheLimitHasThePublishedDigest() {
+        other.session.onClosed(false);
+        shard.advanceMillis(64_000);
+
+        var summary = shard.getJudgedRuling(1).header().summary();
+        ByteBuffer input = putString(ByteBuffer.allocate(200), "fairbuzz-ruling-2");
+        putString(input, summary.roomId()).putInt(1).putLong(summary.cutoffMicros());
+        input.putInt(-1).putInt(0); // No winner and no entries.
+        putString(input, "time_limit").put((byte) 0);
+        var expected = Sha256.createDigest();
+        expected.update(input.flip());
+        assertThat(summary.digest()).isEqualTo(HexFormat.of().formatHex(expected.digest()));
+    }
+
+    private static ByteBuffer putString(ByteBuffer buffer, String text) {
+        return buffer.putInt(text.length()).put(text.getBytes(StandardCharsets.UTF_8));
     }
 
     @Test
