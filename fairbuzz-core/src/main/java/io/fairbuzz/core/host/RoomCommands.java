@@ -295,7 +295,7 @@ public final class RoomCommands {
         Room room = state.findRoom(request.roomId());
         StoredJudgement judgement = Judgements.findJudgement(
                 archive.listJudgements(request.roomId(), request.question()), request.playerId());
-        if (room == null || judgement == null) {
+        if (room == null || judgement == null || request.question() > room.getLastQuestion()) {
             return room == null || room.isClosed()
                     ? explainRejection(request.roomId())
                     : explainRejectedJudgement(room, request);

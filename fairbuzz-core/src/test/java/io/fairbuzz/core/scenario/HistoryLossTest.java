@@ -53,6 +53,19 @@ class HistoryLossTest {
     }
 
     @Test
+    void repeatedJudgementOfADiscardedQuestionReportsTheLoss() {
+        shard.joinPlayer(shard.gatewayA, "ana");
+        shard.joinPlayer(shard.gatewayA, "ben");
+        shard.openQuestion(2, 20_000);
+        HostRequest request = new HostRequest.Judge(ROOM, 2, "ana", "reason");
+        assertThat(submitRequest(request)).isInstanceOf(HostReply.Judged.class);
+        shard.resetHistory();
+        shard.advanceMillis(100);
+
+        assertFailure(submitRequest(request), Reason.DATA_MAY_BE_LOST);
+    }
+
+    @Test
     void closedAndNewRoomsAreUnaffected() {
         submitRequest(new HostRequest.CloseRoom(ROOM));
         shard.resetHistory();
