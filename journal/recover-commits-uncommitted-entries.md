@@ -13,8 +13,15 @@ a published ruling of the room that it took for closed.
 rooms are then open at `MarkHistoryLoss`, and get 503 `data_may_be_lost`. The command prints the number of such entries.
 
 SOFAJRaft forgets the commit index at a restart, so `CommitTracker` restores a lower bound from a file that is written 20 ms after a
-commit, and never synced. A disk of 0.3.0 lacks the file, and a power loss can outdate it. The log then proves its last checkpoint
+commit, and synced within a second. A disk of 0.3.0 lacks the file. The log then proves its last checkpoint
 but one, because a leader appends a checkpoint only after it has applied the previous one.
+
+**A regression of the first fix,** found by a model tester: it also skipped entries when only one disk of three was lost and the survivors had
+restarted. That lost 4 of 2,123 published rulings after a kill, and 931 of 1,655 without the commit files, within the failure model. Now entries are
+skipped only if a quorum of disks is lost or wiped. Otherwise the whole best log counts, as in Raft.
+
+That leaves one case open: one disk is lost, a second is an old copy, and the third has an uncommitted tail. Its logs equal those of
+a group in which the second lagged, and the lost one committed that tail with the third. Only the latter is within the failure model, so it decides.
 
 **Rejected without a trial.**
 
@@ -23,8 +30,8 @@ but one, because a leader appends a checkpoint only after it has applied the pre
 - Trusting the tail of a follower of three. A leader sends an entry before its own write, so it can restart without it.
 - Saving the entries in a file would keep data beyond an erasure.
 
-**Cost.** A published ruling that a survivor holds gets 503 if its commit had not reached that survivor: one heartbeat, 20 ms more after
-a kill, and about the last 10 s of writes without the file. A busy replica writes 24 bytes up to 50 times a second, in the background.
+**Cost.** After the loss of a quorum, a published ruling that a survivor holds gets 503 if its commit had not reached that survivor: one heartbeat, 20 ms more after
+a kill, 1 s after a power loss, and about the last 10 s of writes without the file. A busy replica writes 24 bytes up to 50 times a second and syncs them once a second, in the background.
 
 **Limit.** The best log is assumed to hold what any survivor knows to be committed. By reasoning, that fails if a survivor learned of
 the commit of an old term's entry, got no entry of the committing term, and another survivor has a rival entry of a term between the two.
@@ -32,4 +39,5 @@ the commit of an old term's entry, got no entry of the committing term, and anot
 **Result.** On real processes, a cut-off primary logged a room's close. A later, lost ruling read as 404 on all three nodes before the
 fix, and as 503 after it.
 
-**Tests.** `ReplicaRecoveryTest`: `overrideDoesNotApplyAnUncommittedEntry`, `overrideWithoutACommitFileKeepsTheEntriesThatCheckpointsProve`.
+**Tests.** `ReplicaRecoveryTest`: `overrideDoesNotApplyAnUncommittedEntry`, `overrideWithoutACommitFileKeepsTheEntriesThatCheckpointsProve`,
+`overrideOfOneLostDiskKeepsEveryCommittedEntry`, and `overrideWithALostAndAnOldDiskAppliesNoUncommittedEntry`, which is expected to fail.

@@ -77,8 +77,15 @@ public record RecoveryPlan(
         HistoryReset reset = null;
         if (memberSets.stream().anyMatch(memberSet -> mayHaveLostEntries(memberSet, reports, lostNodes, hasLeader))) {
             long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
-            long commitIndex =
-                    reports.stream().mapToLong(ReplicaReport::commitIndex).max().orElseThrow();
+            // While a quorum of disks may be intact, the best log may be the only copy of a published entry within the
+            // failure model.
+            long commitIndex = memberSets.stream()
+                            .anyMatch(memberSet -> containsQuorum(memberSet, listLostDisks(reports, lostNodes)))
+                    ? reports.stream()
+                            .mapToLong(ReplicaReport::commitIndex)
+                            .max()
+                            .orElseThrow()
+                    : best.lastLogPosition().index();
             reset = new HistoryReset(
                     best.lastLogPosition(), commitIndex, ResetEpochs.createResetTerm(maxTerm, random), survivorList);
         }
@@ -113,8 +120,7 @@ public record RecoveryPlan(
     /** Returns whether a quorum of {@code memberSet} may have committed an entry that no reported log holds. */
     private static boolean mayHaveLostEntries(
             List<String> memberSet, List<ReplicaReport> reports, List<String> lostNodes, boolean hasLeader) {
-        List<String> untrustedNodes = new ArrayList<>(lostNodes);
-        untrustedNodes.addAll(listNodes(reports, ReplicaReport::wiped));
+        List<String> untrustedNodes = listLostDisks(reports, lostNodes);
         if (countMembers(memberSet, lostNodes) > 0) {
             // A recovering replica may have an old disk, and the lost member's log can no longer show that.
             untrustedNodes.addAll(listNodes(
@@ -122,8 +128,18 @@ public record RecoveryPlan(
                     report ->
                             report.stage() == Stage.COLLECTING || (report.stage() == Stage.CATCHING_UP && !hasLeader)));
         }
-        // Half of the members are no quorum, but they share a member with every quorum.
-        return 2 * countMembers(memberSet, untrustedNodes) > memberSet.size();
+        return containsQuorum(memberSet, untrustedNodes);
+    }
+
+    /** Half of the members are no quorum, because the others share a member with every quorum. */
+    private static boolean containsQuorum(List<String> memberSet, List<String> nodeIds) {
+        return 2 * countMembers(memberSet, nodeIds) > memberSet.size();
+    }
+
+    private static List<String> listLostDisks(List<ReplicaReport> reports, List<String> lostNodes) {
+        List<String> nodeIds = new ArrayList<>(lostNodes);
+        nodeIds.addAll(listNodes(reports, ReplicaReport::wiped));
+        return nodeIds;
     }
 
     private static @Nullable String findConflict(List<ReplicaReport> reports, List<String> lostNodes) {

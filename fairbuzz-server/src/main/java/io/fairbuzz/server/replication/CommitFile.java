@@ -1,6 +1,7 @@
 package io.fairbuzz.server.replication;
 
 import io.fairbuzz.core.recovery.LogPosition;
+import io.fairbuzz.protocol.files.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -16,16 +17,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores a position that was committed, for an operator's recovery after a restart. An outdated or damaged file only makes that recovery
- * skip more entries, so it is written in the background and never synced. Thread-safe.
+ * skip more entries, so it is written and synced in the background. Thread-safe.
  */
 final class CommitFile implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CommitFile.class);
     private static final int FILE_BYTES = 3 * Long.BYTES;
     private static final long WRITE_DELAY_MILLIS = 20;
+    private static final long SYNC_DELAY_MILLIS = 1000;
 
     private final Path path;
     private final Executor blockingExecutor;
     private final AtomicReference<@Nullable LogPosition> pendingPosition = new AtomicReference<>();
+    private boolean syncScheduled;
     private boolean closed;
 
     CommitFile(Path path, Executor blockingExecutor) {
@@ -61,7 +64,7 @@ final class CommitFile implements AutoCloseable {
         closed = true;
     }
 
-    /** The position stays pending during its write, so a stalled disk occupies one thread. */
+    /** The position stays pending during its write, so a stalled disk queues no further writes. */
     private synchronized void writePendingPosition() {
         for (LogPosition position; !closed && (position = pendingPosition.get()) != null; ) {
             try (RandomAccessFile output = new RandomAccessFile(path.toFile(), "rw")) {
@@ -70,6 +73,22 @@ final class CommitFile implements AutoCloseable {
                 LOG.warn("Cannot write {}: {}", path, e.toString());
             }
             pendingPosition.compareAndSet(position, null);
+            if (!syncScheduled) {
+                syncScheduled = true;
+                RaftTimers.SCHEDULER.schedule(
+                        () -> blockingExecutor.execute(this::syncFile), SYNC_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+
+    private synchronized void syncFile() {
+        syncScheduled = false;
+        try {
+            if (!closed) {
+                DurableFiles.sync(path);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot sync {}: {}", path, e.toString());
         }
     }
 

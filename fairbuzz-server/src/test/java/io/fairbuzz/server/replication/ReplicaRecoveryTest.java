@@ -265,6 +265,45 @@ class ReplicaRecoveryTest {
     }
 
     @Test
+    void overrideOfOneLostDiskKeepsEveryCommittedEntry() throws IOException {
+        group.killNodes("c");
+        group.commitEntry("ruling");
+        group.killNodes("a", "b");
+        for (String nodeId : List.of("b", "c")) {
+            Files.delete(new ReplicaDirectory(group.getDirectory(nodeId)).getCommitFile());
+            group.startNode(nodeId, MEMBERS);
+        }
+
+        group.recoverGroup(List.of("b", "c"), "a");
+
+        assertThat(group.readEntries("c")).containsExactly("question", "ruling");
+    }
+
+    /** Expected to fail: the logs equal those of a group in which the lost node has committed the entry. */
+    @Test
+    void overrideWithALostAndAnOldDiskAppliesNoUncommittedEntry() throws IOException {
+        String survivor = appendUnreplicatedEntry("unpublished:");
+        String[] otherNodes = listOtherMembers(survivor);
+        group.killNodes(survivor, otherNodes[1]);
+        group.replaceDirectory("old", otherNodes[1]);
+        group.interceptor = null;
+        group.startNode(otherNodes[1], MEMBERS);
+        group.commitEntry("ruling");
+        group.killNodes(otherNodes);
+        group.replaceDirectory(otherNodes[1], "old");
+        List<String> peers = List.of(survivor, otherNodes[1]);
+        peers.forEach(nodeId -> group.startNode(nodeId, MEMBERS));
+
+        group.recoverGroup(peers, otherNodes[0]);
+
+        List<String> entries = group.readEntries(survivor);
+        assertThatThrownBy(
+                        () -> assertThat(entries).doesNotContain("unpublished:" + survivor),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
     void overrideWithoutACommitFileKeepsTheEntriesThatCheckpointsProve() throws IOException {
         for (int index = 0; index < 2; index++) {
             String leader = group.waitForLeader().getNodeId();
