@@ -5,8 +5,10 @@
   check did not bound. In fact the usual round trip was too low: 38 to 45 ms on a link of 80 ms.
 - **Cause:** A gateway paused before it sent a prompt. The client read the prompt on a new connection and sent `displayed` on both, so the
   first gateway measured a round trip of about 0.
-- **Fix:** 87bc258 had already removed the cause: a delayed prompt counts from the primary's fan-out.
-- **Test:** `UnderReportingTest.earlyDisplayOfADelayedPromptDoesNotLowerTheUsualRoundTrip`, which fails without that change.
+- **Fix:** Since 87bc258, a prompt that is over 200 ms late counts from the primary's fan-out. Seed 71024483 on 0b43be6 then failed after
+  a pause of 175 ms, so any pause since the fan-out now has that effect, and the seed passes. The rule for other prompts stays, because
+  the fan-out is a looser bound under load.
+- **Test:** `UnderReportingTest.earlyDisplayOfADelayedPromptDoesNotLowerTheUsualRoundTrip`, which fails without either change.
 
 Seed 27975 replays there too, and is unrelated. After a full restart, its client dialed only a stalled endpoint for 8 s and missed a
 prompt. Clients now [keep an attempt in flight to each endpoint](reconnect-policy.md).

@@ -71,6 +71,7 @@ silence whose members were closed.
 | 35,000,000 | 60,000, stopped | About 30e0935 | 1 | 1 |
 | 36,000,000 | 200,000 | About 57d34dd | 3 | 0 |
 | 70,000,000 | 100,000 | fadc2b2, with 15,094 one-way stalls | 2: [resets as an excuse](resets-excused-a-delay.md) | 0 |
+| 71,000,000 | 50,000 | 0b43be6, with 7,448 one-way stalls | 1: [an early display](early-display-after-a-pause.md) | 0 |
 
 Answers that a ruling at the wall-time limit lacks do not count as lost, because it names no winner. The range from 70,000,000 had 190,
 in 234 such rulings of 1,577,300.

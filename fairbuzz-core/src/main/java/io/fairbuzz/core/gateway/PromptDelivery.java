@@ -86,7 +86,7 @@ final class PromptDelivery {
         displayed = true;
         prober.recordProbeReply();
         displayedLatest = arrivedLatest;
-        if (kind == Kind.SOLE && question.getFanOutDelayMicros(sentLatest) <= DelayFlags.MAX_PROMPT_TRANSIT_MICROS) {
+        if (kind == Kind.SOLE && !wasPromptDelayed()) {
             prober.controlPings.limitRoundTrip(arrivedLatest - sentEarliest);
         } else if (kind != Kind.RESUMED && question.getFanOutDelayMicros(arrivedLatest) != Durations.UNKNOWN) {
             // The client may have had the prompt earlier on another connection, but not before the fan-out.
@@ -97,6 +97,12 @@ final class PromptDelivery {
         cutoffPingId = 0;
         // Only a lower bound, because the client may have had the prompt earlier on another connection.
         prober.estimator.addSample(arrivedLatest, arrivedEarliest - sentLatest, Long.MAX_VALUE);
+    }
+
+    private boolean wasPromptDelayed() {
+        long delayMicros = question.getFanOutDelayMicros(sentLatest);
+        return delayMicros > DelayFlags.MAX_PROMPT_TRANSIT_MICROS
+                || prober.clock.selectClock(sentLatest).getStoppedMicros(sentLatest - delayMicros, sentLatest) > 0;
     }
 
     /** Records the text or control pong of {@code pingId}. */

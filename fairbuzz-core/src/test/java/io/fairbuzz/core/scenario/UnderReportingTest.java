@@ -219,14 +219,17 @@ class UnderReportingTest {
     }
 
     /** The client has read the prompt on another connection, and acknowledges it on both. */
-    @Test
-    void earlyDisplayOfADelayedPromptDoesNotLowerTheUsualRoundTrip() {
+    @ParameterizedTest
+    @CsvSource({"1000, false", "150, true"})
+    void earlyDisplayOfADelayedPromptDoesNotLowerTheUsualRoundTrip(int delayMillis, boolean paused) {
         TestConnection delayed = shard.joinPlayer(shard.gatewayA, "player");
         delayed.pongDelayMillis = 80;
         shard.advanceMillis(150_000);
         shard.gatewayA.promptsHeld = true;
+        shard.gatewayA.paused = paused;
         shard.openQuestion(1, 5000);
-        shard.advanceMillis(1000);
+        shard.advanceMillis(delayMillis);
+        shard.gatewayA.paused = false;
         shard.gatewayA.promptsHeld = false;
         shard.advanceMillis(5);
         delayed.session.onDisplayed(1, shard.now, shard.now);
