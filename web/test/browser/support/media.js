@@ -79,8 +79,9 @@ export function scheduleBuzz(page, reactionMs) {
       const element = document.querySelector('#media :is(img, audio)');
       if (!element || (element instanceof HTMLAudioElement && element.paused)) return;
       observer.disconnect();
-      const frameAtMs = element instanceof HTMLImageElement ? new Promise(requestAnimationFrame) : 0;
-      const displayedAtMs = Math.max(performance.now(), await frameAtMs);
+      // Not the frame's timestamp, which precedes the picture if the frame is late.
+      if (element instanceof HTMLImageElement) await new Promise(requestAnimationFrame);
+      const displayedAtMs = performance.now();
       Reflect.set(window, 'displayDelayMs', displayedAtMs - promptAtMs);
       const press = Object.defineProperty(new MouseEvent('click'), 'timeStamp', { value: displayedAtMs + reactionMs });
       setTimeout(
