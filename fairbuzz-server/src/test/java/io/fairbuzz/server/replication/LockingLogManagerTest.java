@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.core.FSMCallerImpl;
 import com.alipay.sofa.jraft.core.NodeMetrics;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.option.LogManagerOptions;
@@ -15,23 +16,30 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.lmax.disruptor.Sequencer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Suspends a reader between the library's range check and its storage read, and truncates the entry meanwhile. */
+/** Suspends a caller after one of the library's checks, and truncates the log or shuts it down meanwhile. */
 class LockingLogManagerTest {
     private static final int READ_INDEX = 2;
 
@@ -91,6 +99,42 @@ class LockingLogManagerTest {
         startManager(new LogManagerImpl());
         readDuringTruncation(truncation, () -> manager.getEntry(READ_INDEX));
         assertThat(fatalErrors).containsExactly("Corrupted entry at index=2, not found");
+    }
+
+    @Test
+    void completesAFlushThatRacesWithShutdown() throws Exception {
+        startManager(new LockingLogManager(storage.getReadLock()));
+        FutureTask<Void> shutdown = new FutureTask<>(() -> {
+            manager.shutdown();
+            manager.join();
+            return null;
+        });
+        runBeforeNextDiskEvent(() -> {
+            Thread.ofPlatform().daemon().start(shutdown);
+            // Lets the disk thread exit, unless the shutdown waits for this flush.
+            Thread.sleep(500);
+            return null;
+        });
+        FutureTask<LogId> flush = new FutureTask<>(() -> manager.getLastLogId(true));
+        Thread.ofPlatform().daemon().start(flush);
+
+        assertThat(flush).succeedsWithin(Duration.ofSeconds(10)).isEqualTo(new LogId(4, 1));
+        assertThat(shutdown).succeedsWithin(TestGroup.TIMEOUT);
+    }
+
+    /** Runs {@code action} on the next publishing thread, before it claims a slot of the library's disk queue. */
+    private void runBeforeNextDiskEvent(Callable<Void> action) throws IllegalAccessException {
+        Object diskQueue = FieldUtils.readField(manager, "diskQueue", true);
+        Object sequencer = FieldUtils.readField(diskQueue, "sequencer", true);
+        AtomicBoolean pending = new AtomicBoolean(true);
+        Object proxy = Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Sequencer.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("next") && pending.getAndSet(false)) {
+                        action.call();
+                    }
+                    return method.invoke(sequencer, arguments);
+                });
+        FieldUtils.writeField(diskQueue, "sequencer", proxy, true);
     }
 
     private SegmentedLogStorage openStorage() {
