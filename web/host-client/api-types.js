@@ -122,7 +122,7 @@
  */
 
 /**
- * Set if the room was open in a restored backup, which lacks any later judgement.
+ * Set if the room was open in a restored backup or at a recovery, so later judgements may be lost.
  * @typedef {{judgements_may_be_missing?: true}} RestoreMark
  */
 

@@ -39,7 +39,7 @@ export function describeVerification(outcome) {
   /** @type {[label: string, sentence: string][]} */
   const doubts = [];
   if (outcome.judgements_may_be_missing) {
-    doubts.push(['restored', 'This room comes from a backup, which lacks any later void or disqualification.']);
+    doubts.push(['restored', 'This room predates a restore or a recovery, and may lack a void or disqualification.']);
   }
   for (const flag of outcome.winner_flags) doubts.push(['flagged', describeFlag(flag)]);
   if (outcome.close_reason === 'time_limit') doubts.push(['incomplete', TIME_LIMIT_EXPLANATION]);

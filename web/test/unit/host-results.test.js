@@ -117,7 +117,7 @@ test('a verdict names every doubt, and calls no doubtful win verified', () => {
     assert.equal(describeVerification(createState({ winner_verified: true, ...fields }).outcome).label, expectedLabel);
   }
   const { explanation } = describeVerification(createState(Object.assign({}, ...Object.values(doubts))).outcome);
-  assert.match(explanation, /backup.*understates.*may be missing.*late answer/);
+  assert.match(explanation, /a restore or a recovery.*understates.*may be missing.*late answer/);
 });
 
 test('a verdict without a winner gives the cause', () => {
