@@ -154,8 +154,8 @@ public final class RaftReplicationService implements ReplicationService {
     private CompletableFuture<byte[]> handleReportRequest(String fromNodeId, byte[] payload) {
         RecoveryMessages.ReportRequest request = RecoveryMessages.ReportRequest.decode(payload);
         // The operator will stop this node, so no leader may make it a member or its successor.
-        if (request.incarnation() == null
-                && replicas.values().stream().anyMatch(replica -> replica.getExclusionReason() != null)) {
+        // A starting replica would also adopt the resets of both histories.
+        if (replicas.values().stream().anyMatch(replica -> replica.getExclusionReason() != null)) {
             throw new ReplicationException("the node holds entries that a recovery discarded");
         }
         return getReplica(request.groupId()).createReport(fromNodeId, request).thenApply(RecoveryMessages::encode);

@@ -463,6 +463,13 @@ class ReplicaRecoveryTest {
         TestGroup.waitUntil(
                 "d refuses the other history", () -> group.getReplica("d").log().getExclusionReason() != null);
         assertThat(group.getReplica("d").log().isRecovering()).isTrue();
+        assertThat(RecoveryMessages.requestReports(
+                                group.getReplica("c").transport(),
+                                List.of("d"),
+                                new RecoveryMessages.ReportRequest("test", 1L))
+                        .join())
+                .as("reports to a starting replica")
+                .isEmpty();
         assertThat(canDeleteReplica("d", "c")).isFalse();
     }
 
