@@ -21,9 +21,8 @@ public record HistoryReset(LogPosition basePosition, long commitIndex, long term
         return entryTerm < term && entryIndex > commitIndex;
     }
 
-    /** Returns whether {@code replica} may hold a committed entry that the new history lacks or skips. */
-    public boolean discardsEntriesOf(ReplicaReport replica) {
-        LogPosition position = replica.lastLogPosition();
-        return position.term() < term && (position.compareTo(basePosition) > 0 || replica.commitIndex() > commitIndex);
+    /** Returns whether a log that ends at {@code position} may hold a committed entry that the new history lacks or skips. */
+    public boolean discardsEntriesOf(LogPosition position, long knownCommitIndex) {
+        return position.term() < term && (position.compareTo(basePosition) > 0 || knownCommitIndex > commitIndex);
     }
 }

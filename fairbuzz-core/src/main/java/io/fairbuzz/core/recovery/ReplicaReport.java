@@ -70,6 +70,6 @@ public record ReplicaReport(
                 .anyMatch(reset -> !other.resets.contains(reset) && lastLogPosition.term() >= reset.term());
         return other.resets.stream()
                 .filter(reset -> !resets.contains(reset))
-                .anyMatch(reset -> hasSeparateHistory || reset.discardsEntriesOf(this));
+                .anyMatch(reset -> hasSeparateHistory || reset.discardsEntriesOf(lastLogPosition, commitIndex));
     }
 }

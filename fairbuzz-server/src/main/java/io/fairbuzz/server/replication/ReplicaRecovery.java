@@ -363,7 +363,7 @@ final class ReplicaRecovery {
         if (reset != null && !recoveryFile.getResets().contains(reset)) {
             boolean stored = node.callExclusively(() -> {
                 ReplicaReport local = createReport();
-                if (reset.discardsEntriesOf(local)) {
+                if (reset.discardsEntriesOf(local.lastLogPosition(), local.commitIndex())) {
                     return false;
                 }
                 storeResets(
