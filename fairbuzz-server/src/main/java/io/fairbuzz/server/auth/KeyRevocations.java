@@ -17,9 +17,10 @@ final class KeyRevocations {
 
     /** Matches a string in group 1, or else a comment. A comment marker inside a word is part of an unquoted key. */
     private static final Pattern STRING_OR_COMMENT = Pattern.compile(
-            "(\"(?:[^\"\\\\\\n]|\\\\.)*+\")|(?<![^\\s\",:\\[\\]{])(?:(?://|#|--|;).*|/\\*(?s:.*?)\\*/)");
+            "(\"(?:[^\"\\\\\\n]|\\\\.)*+\")|(?<![^\\s\",:\\[\\]{])(?:(?://|#|--).*|/\\*(?s:.*?)\\*/)|(?m:^)\\h*;.*");
 
-    private static final Pattern FIELD_START = Pattern.compile("(?=\"[^\"\\s]*+\"\\s*:)");
+    /** A field's name is shorter than any key. */
+    private static final Pattern FIELD_START = Pattern.compile("(?=\"[^\"\\s]{0,31}+\"\\s*:)");
 
     /** A key next to such a character, as in {@code "#key"}, is part of another value. */
     private static final String VALUE_CHARACTER = "[!-~&&[^\"',:\\[\\]}]]";
@@ -71,7 +72,7 @@ final class KeyRevocations {
     private static void addMissingKeys(Map<String, String> result, String field, List<String> keys, String text) {
         String lists = decodeEscapes(selectKeyLists(text, field));
         for (int index = 0; index < keys.size(); index++) {
-            String wholeKey = "(?<!%1$s)%2$s(?!%1$s)".formatted(VALUE_CHARACTER, Pattern.quote(keys.get(index)));
+            String wholeKey = "(?<!%1$s|[#/] )%2$s(?!%1$s)".formatted(VALUE_CHARACTER, Pattern.quote(keys.get(index)));
             if (!Pattern.compile(wholeKey).matcher(lists).find()) {
                 result.put(field + "[" + index + "]", keys.get(index));
             }

@@ -255,6 +255,11 @@ class ClientSecurityTest {
                 "'api_keys': ['KEPT'], '_comment': 'was OLD'",
                 "'old_api_keys': ['OLD'], 'api_keys': ['KEPT']",
                 "'api_keys': ['#OLD', 'KEPT',]",
+                "'api_keys': ['# OLD', 'KEPT',]",
+                "'api_keys': [\n  ; 'OLD',\n'KEPT']",
+                "'api_keys': ['new'; 'KEPT']",
+                "'api_keys' ; ['KEPT']",
+                "'api_keys': ['KEPT': 'new']",
                 "'api_keys': [KEPT']",
                 "'api_key': ['KEPT']"
             })
