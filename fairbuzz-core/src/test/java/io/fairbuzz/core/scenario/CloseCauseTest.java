@@ -88,6 +88,85 @@ class CloseCauseTest {
         assertWinAfterRejoin();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reloadAndOneCloseLeaveAWinnerAlthoughNoClientIsHeard(boolean reloadsFirst) {
+        openQuestionAndAnswer();
+        shard.advanceMillis(100);
+        TestConnection reloaded = reloadsFirst ? reloadPage(other, "other") : null;
+        fastest.session.onGoingAway();
+        shard.advanceMillis(300);
+        reloaded = reloadsFirst ? reloaded : reloadPage(other, "other");
+        reloaded.session.onClosed(true);
+        shard.advanceMillis(reloadsFirst ? 5000 : 17_500);
+
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
+    }
+
+    @Test
+    void pagesThatReloadedTogetherAreNotLostAtTheirNextClose() {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        openQuestionAndAnswer();
+        fastest.session.onGoingAway();
+        neighbor.session.onGoingAway();
+        shard.advanceMillis(100);
+        for (TestConnection page : List.of(joinNewSession("fastest"), joinNewSession("neighbor"), other)) {
+            shard.advanceMillis(700);
+            page.session.onGoingAway();
+        }
+        shard.advanceMillis(5000);
+
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 3000, 45_000})
+    void reloadAfterAProxyOutageLeavesOthersTheirReconnectBudget(int outageMillis) {
+        openQuestionAndAnswer();
+        fastest.session.onGoingAway();
+        other.session.onGoingAway();
+        shard.advanceMillis(outageMillis);
+        joinNewSession("other");
+        shard.advanceMillis(15_000);
+
+        assertWinAfterRejoin();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reloadAndTwoClosesAreAMassDisconnect(boolean reloadsBetween) {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        openQuestionAndAnswer();
+        shard.advanceMillis(100);
+        neighbor.sendAnswer(400);
+        shard.advanceMillis(100);
+        fastest.session.onGoingAway();
+        if (reloadsBetween) {
+            reloadPage(other, "other");
+            neighbor.session.onGoingAway();
+        } else {
+            neighbor.session.onGoingAway();
+            reloadPage(other, "other");
+        }
+        shard.advanceMillis(15_000);
+
+        assertWinAfterRejoin();
+    }
+
+    @Test
+    void reloadAfterAReconnectDoesNotExplainAMassDisconnect() {
+        openQuestionAndAnswer();
+        fastest.session.onGoingAway();
+        other.session.onGoingAway();
+        shard.advanceMillis(200);
+        TestConnection reconnected = shard.joinPlayer(shard.gatewayB, "other");
+        shard.advanceMillis(100);
+        reloadPage(reconnected, "other");
+        shard.advanceMillis(15_000);
+
+        assertWinAfterRejoin();
+    }
+
     @Test
     void closeAfterAMoveWithoutANewerConnectionGetsTheReconnectAllowance() {
         fastest.session.onPlannedClose(true);
@@ -169,6 +248,18 @@ class CloseCauseTest {
 
         assertThat(getSeatCount()).isEqualTo(2);
         assertThat(newer.frames).containsExactly("welcome");
+    }
+
+    private TestConnection reloadPage(TestConnection page, String playerId) {
+        page.session.onGoingAway();
+        shard.advanceMillis(100);
+        return joinNewSession(playerId);
+    }
+
+    private TestConnection joinNewSession(String playerId) {
+        TestConnection page = shard.joinPlayer(shard.gatewayB, playerId, "session-2");
+        shard.advanceMillis(50);
+        return page;
     }
 
     private int getSeatCount() {

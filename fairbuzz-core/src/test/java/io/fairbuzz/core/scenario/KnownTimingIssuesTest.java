@@ -174,6 +174,62 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
     }
 
+    /** Without a client that is heard, the server observes the same as during the stall of a proxy. */
+    @Test
+    void questionHasAWinnerIfTheOthersLeaveWhileASilentPlayerIsAwaited() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.silent = true;
+        shard.advanceMillis(7500);
+        slower.session.onClosed(true);
+        shard.advanceMillis(57_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
+    /** The server observes the same as after the stop of those two players' proxy. */
+    @Test
+    void questionHasAWinnerIfTheOthersLeaveAfterTwoPagesCloseAtOnce() {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onGoingAway();
+        neighbor.session.onGoingAway();
+        shard.advanceMillis(8000);
+        slower.session.onClosed(true);
+        shard.advanceMillis(56_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
+    /** The server observes the same as when one page closes, and the other reloads and then closes. */
+    @Test
+    void playerIsAwaitedIfAProxyStopsAgainAfterItsOnlyOtherPlayerReloads() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onGoingAway();
+        slower.session.onGoingAway();
+        shard.advanceMillis(1000);
+        TestConnection reloaded = shard.joinPlayer(shard.gatewayB, "slower", "session-2");
+        shard.advanceMillis(1000);
+        reloaded.session.onGoingAway();
+        shard.advanceMillis(30_000);
+
+        expectFailure(() -> assertThat(shard.getJudgedRuling(1)).isNull());
+    }
+
+    /** The server observes the same as when a proxy stops, and one of its two players reloads through another. */
+    @Test
+    void pageThatClosesDuringAnotherPagesReloadIsAwaitedForOneJoin() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onGoingAway();
+        slower.session.onGoingAway();
+        shard.advanceMillis(100);
+        TestConnection reloaded = shard.joinPlayer(shard.gatewayB, "slower", "session-2");
+        shard.advanceMillis(6000);
+
+        expectFailure(() -> assertThat(reloaded.ruling).isNotNull());
+    }
+
     /** The server observes the same as when a proxy stops before its node, and the other proxies delay its players. */
     @Test
     void pagesThatClosedAtOnceBeforeAFailoverAreAwaitedForAtMostTwoAllowances() {
