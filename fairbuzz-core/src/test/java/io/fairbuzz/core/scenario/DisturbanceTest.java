@@ -174,8 +174,9 @@ class DisturbanceTest {
         shard.advanceMillis(5000);
         fastest.silent = true;
         openQuestionAndAnswer();
-        shard.advanceMillis(15_900);
+        shard.advanceMillis(12_300);
         assertThat(fastest.frames).endsWith("close IDLE_TIMEOUT");
+        shard.advanceMillis(3600);
         assertThat(other.frames).endsWith("receipt 300");
         shard.advanceMillis(400);
 
