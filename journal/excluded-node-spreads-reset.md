@@ -16,5 +16,6 @@ another replica of the node had not met the other history.
 
 **Test.** `ReplicaRecoveryTest.replicaThatAnOverrideMissedIsNeitherDeletedNorOverwritten`.
 
-**Still open.** In one of two runs on real processes after the fix, one of two replacements was not ready within 45 s, while all rulings were served.
-The cause was not found, so it has no test. The replacement may have taken the excluded seed's cluster map.
+**The cluster map.** One of two runs on real processes still left a replacement unready. By reading, the excluded node also served its map, whose
+version is the higher one if its recovery drew the later epoch. It now serves none (`ExcludedNodeTest`). Four of four runs then passed, one of
+them with that order of epochs.

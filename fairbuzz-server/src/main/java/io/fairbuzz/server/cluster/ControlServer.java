@@ -94,7 +94,11 @@ final class ControlServer {
         });
     }
 
-    private Heartbeat.Reply handleHeartbeat(Heartbeat heartbeat) {
+    Heartbeat.Reply handleHeartbeat(Heartbeat heartbeat) {
+        if (replicas.findExclusionReason() != null) {
+            // This node's map may be of another history, and have a higher version than the cluster's.
+            return new Heartbeat.Reply(null, heartbeat.mapVersion(), List.of(), List.of());
+        }
         ClusterMap map = cache.getMap();
         Member sender = heartbeat.member();
 
