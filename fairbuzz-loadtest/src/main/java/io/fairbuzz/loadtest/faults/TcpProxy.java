@@ -59,11 +59,11 @@ public final class TcpProxy implements Closeable {
     }
 
     /** Like {@link #block}, for the connections from {@code address} only. */
-    synchronized void blockSource(InetAddress address) {
+    public synchronized void blockSource(InetAddress address) {
         blockedSources.add(address);
     }
 
-    synchronized void unblockSource(InetAddress address) {
+    public synchronized void unblockSource(InetAddress address) {
         blockedSources.remove(address);
         notifyAll();
     }

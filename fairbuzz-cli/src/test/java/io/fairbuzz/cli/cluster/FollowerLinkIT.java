@@ -1,0 +1,96 @@
+package io.fairbuzz.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.cli.launcher.LocalCluster;
+import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.cli.launcher.NodeSlot;
+import io.fairbuzz.loadtest.faults.TcpProxy;
+import io.fairbuzz.protocol.cluster.ClusterStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class FollowerLinkIT extends ClusterFixture {
+    private record Peer(String nodeId, InetAddress sourceAddress, TcpProxy proxy) {}
+
+    private record Link(Peer source, Peer target) {
+        String formatRisk() {
+            return "Node %s cannot reach node %s".formatted(source.nodeId(), target.nodeId());
+        }
+    }
+
+    private final List<Peer> peers = new ArrayList<>();
+    private List<Link> blockedLinks = List.of();
+
+    @AfterEach
+    void closeProxies() throws IOException {
+        for (Peer peer : peers) {
+            peer.proxy().close();
+        }
+    }
+
+    @Test
+    void statusReportsAFailedLinkBetweenFollowersUntilItRecovers() throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3).withNodeSettings(this::startProxy));
+        waitUntilHealthy(3);
+
+        ClusterStatus partitioned = waitForStatus("a risk for each direction of the blocked link", status -> {
+            // Both followers must reach the control leader to report, so the partition follows an election.
+            if (status.controlLeader() != null) {
+                setBlockedLinks(listFollowerLinks(status.controlLeader()));
+            }
+            return !blockedLinks.isEmpty()
+                    && collectLinkRisks(status)
+                            .equals(blockedLinks.stream().map(Link::formatRisk).collect(Collectors.toSet()));
+        });
+        assertThat(StatusText.formatStatus(partitioned)).contains("cannot reach");
+
+        setBlockedLinks(List.of());
+        waitUntilHealthy(3);
+    }
+
+    /** Returns the settings that route the node's peer connections through its proxy. */
+    private Map<String, String> startProxy(NodeSlot slot) {
+        String sourceAddress = "127.1.0." + (slot.index() + 1);
+        try {
+            TcpProxy proxy = new TcpProxy(slot.getPeerPort());
+            peers.add(new Peer(slot.getNodeId(), InetAddress.ofLiteral(sourceAddress), proxy));
+            return Map.of("peer.advertise", proxy.getAddress(), "peer.source_address", sourceAddress);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private List<Link> listFollowerLinks(String leaderId) {
+        List<Peer> followers =
+                peers.stream().filter(peer -> !peer.nodeId().equals(leaderId)).toList();
+        return List.of(
+                new Link(followers.getFirst(), followers.getLast()),
+                new Link(followers.getLast(), followers.getFirst()));
+    }
+
+    private void setBlockedLinks(List<Link> links) {
+        // A proxy counts its blocks, so a link in both lists forwards nothing in between.
+        links.forEach(link -> link.target().proxy().blockSource(link.source().sourceAddress()));
+        blockedLinks.forEach(
+                link -> link.target().proxy().unblockSource(link.source().sourceAddress()));
+        blockedLinks = links;
+    }
+
+    private static Set<String> collectLinkRisks(ClusterStatus status) {
+        return status.risks().stream()
+                .filter(risk -> risk.contains("cannot reach node"))
+                .map(risk -> risk.split(",", 2)[0])
+                .collect(Collectors.toSet());
+    }
+}
