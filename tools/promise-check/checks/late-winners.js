@@ -1,10 +1,10 @@
 // H4: a late answer is in the feed exactly if it would have won.
 import { getFrames, getStampedAnswers, getVerdicts } from './model.js';
 import { computeWinner, getConfirmedJudgements } from './moderation.js';
-import { getContenders, getSortKey } from './rulings.js';
+import { getContenders, getSortKey, listAcceptedAnswers } from './rulings.js';
 
 /** @import {Json} from '../history.js' */
-/** @import {Expect, Model, Participation} from './model.js' */
+/** @import {Expect, Model, Participation, Round} from './model.js' */
 
 /** @param {Participation} participation */
 function isLate(participation) {
@@ -26,11 +26,20 @@ export function removeLateWinners(model, events) {
   });
 }
 
-/** Returns whether the late `answer` beats the winner that `judgements` leave. @param {Participation} participation @param {Json} answer @param {Json[]} judgements */
-function wouldHaveWon({ round, playerId }, { reaction_us, choice }, judgements) {
-  const { correct_choices, min_reaction_ms, answer_window_ms } = round.body;
+/** Returns the winner that `judgements` leave, or at the time limit the fastest accepted answer. @param {Round} round @param {Json[]} judgements @param {boolean} includesUnknown */
+function findEntryToBeat(round, judgements, includesUnknown) {
+  if (round.ruling.close_reason === 'time_limit') {
+    const disqualifiedIds = new Set(judgements.map(({ player_id }) => player_id));
+    return listAcceptedAnswers(round, includesUnknown).find(({ player_id }) => !disqualifiedIds.has(player_id));
+  }
   const winnerId = computeWinner(round, judgements);
-  const winner = getContenders(round).find(({ player_id }) => player_id === winnerId);
+  return getContenders(round).find(({ player_id }) => player_id === winnerId);
+}
+
+/** Returns whether the late `answer` beats the winner that `judgements` leave. @param {Participation} participation @param {Json} answer @param {Json[]} judgements */
+function wouldHaveWon({ round, playerId }, { reaction_us, choice }, judgements, includesUnknown = false) {
+  const { correct_choices, min_reaction_ms, answer_window_ms } = round.body;
+  const winner = findEntryToBeat(round, judgements, includesUnknown);
   return (
     !judgements.some(({ kind, player_id }) => kind === 'void' || player_id === playerId) &&
     (correct_choices?.includes(choice) ?? true) &&
@@ -76,7 +85,7 @@ export function expectLateWinners(model, expect, events) {
   for (const participation of model.participations.filter((item) => isLate(item) && !reported.has(item))) {
     const { round, name } = participation;
     if (model.getDeletion(round.roomId).at < Infinity || !isPlausible(model, participation)) continue;
-    if (wouldHaveWon(participation, getStampedAnswers(participation)[0].frame, getConfirmedJudgements(round)))
+    if (wouldHaveWon(participation, getStampedAnswers(participation)[0].frame, getConfirmedJudgements(round), true))
       expect(false, () => `${name} has no late_winner event`);
   }
 }

@@ -58,7 +58,7 @@ export function getContenders(round) {
  * @param {Round} round @param {boolean} includesUnknown Whether an answer without a reply or a ruling frame counts.
  * @returns {Json[]}
  */
-function listAcceptedAnswers(round, includesUnknown) {
+export function listAcceptedAnswers(round, includesUnknown) {
   const entries = [...round.participations.values()].flatMap((participation) => {
     const receipt = getFrames(participation, 'receipt')[0]?.frame;
     const own = getFrames(participation, 'ruling')[0]?.frame.you;

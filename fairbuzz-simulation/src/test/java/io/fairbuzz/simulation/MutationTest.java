@@ -92,7 +92,7 @@ class MutationTest {
                 "gateway/GatewayRoom.java", "current.cutoffHoldMicros = holdMicros;", "", "P6_CUTOFF_ECHO_IS_FLAGGED"),
         DISQUALIFIED_ANSWER_LOWERS_CUTOFF("round/Round.java", "disqualifiedPlayers.add(playerId);", "", "wrong_cutoff"),
         SKIP_SUCCESSOR_PAST_CUTOFF(
-                "log/Judgements.java", "header.evidence().hasCollectionLimit()", "false", "wrong_judgement"),
+                "log/QualifyingResults.java", "header.evidence().hasCollectionLimit()", "false", "wrong_judgement"),
         SKIP_LATE_WINNER(
                 "log/LateWinners.java",
                 "return late.evidence().hasPromptDelay();",

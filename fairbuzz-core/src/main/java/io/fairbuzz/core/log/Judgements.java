@@ -24,8 +24,6 @@ public final class Judgements {
     /** For each question. */
     public static final int MAX_DISQUALIFICATION_COUNT = 1_000;
 
-    private static final int SCAN_ENTRY_COUNT = 128;
-
     private final Archive archive;
     private final Feed feed;
     private final RoomLifecycle lifecycle;
@@ -107,7 +105,7 @@ public final class Judgements {
         int question = header.summary().question();
         archive.putJudgement(roomId, question, completed);
         feed.appendItem(new FeedItem(FeedItem.Type.JUDGEMENT, roomId, question, completed.sequence()));
-        if (replacesWinner) {
+        if (replacesWinner || header.incomplete()) {
             // The store may also hold later early judgements, which have no outcome yet.
             List<StoredJudgement> judgements = new ArrayList<>(earlier);
             judgements.add(completed);
@@ -117,11 +115,11 @@ public final class Judgements {
     }
 
     private QuestionOutcome findNextWinner(RulingHeader header, int afterRank, Set<String> disqualified) {
-        PlayerResult winner = findQualifyingResult(header, afterRank, disqualified);
+        PlayerResult winner = QualifyingResults.findQualifyingResult(archive, header, afterRank, disqualified);
         if (winner == null) {
             return new QuestionOutcome(false, null, false);
         }
-        PlayerResult runnerUp = findQualifyingResult(header, winner.rank(), disqualified);
+        PlayerResult runnerUp = QualifyingResults.findQualifyingResult(archive, header, winner.rank(), disqualified);
         long limitMicros = getMarginLimitMicros(header);
         long nextReactionMicros = runnerUp == null
                 ? limitMicros
@@ -151,29 +149,5 @@ public final class Judgements {
         }
         return judged.withUnexplainedDelay(
                 DelayFlags.isFlagged(DelayFlags.computeUnexplainedMicros(judged), marginMicros));
-    }
-
-    /** An accepted answer past the cutoff continues the ranks, if the ruling has a collection limit. */
-    private @Nullable PlayerResult findQualifyingResult(RulingHeader header, int afterRank, Set<String> disqualified) {
-        int maxRank = header.evidence().hasCollectionLimit()
-                ? header.resultCount()
-                : header.summary().rankedCount();
-        for (int rank = afterRank; rank < maxRank; ) {
-            for (PlayerResult result : archive.readResults(
-                    header, rank, Math.min(maxRank - rank, SCAN_ENTRY_COUNT - rank % SCAN_ENTRY_COUNT))) {
-                rank++;
-                if (result.isErased()) {
-                    continue;
-                }
-                JudgedAnswer judged = result.judged();
-                if (judged == null || judged.refusal() != null) {
-                    return null;
-                }
-                if (!Boolean.FALSE.equals(result.correct()) && !disqualified.contains(result.playerId())) {
-                    return result.withRank(rank, judged);
-                }
-            }
-        }
-        return null;
     }
 }

@@ -7,6 +7,7 @@ import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.timing.ReactionBounds;
@@ -28,6 +29,8 @@ public final class LateWinners {
     private final int question;
     private final QuestionOutcome outcome;
     private final Set<String> disqualified;
+    private boolean hasScannedResults;
+    private @Nullable PlayerResult fastestAccepted;
 
     /** {@code outcome} is the one after {@code judgements}. */
     public LateWinners(
@@ -133,11 +136,23 @@ public final class LateWinners {
                 && ReactionBounds.findViolation(reactionMicros, late.evidence(), settings, Long.MAX_VALUE) == null;
     }
 
+    /** An incomplete ruling has no winner, so a late answer must beat its fastest qualifying answer. */
+    private @Nullable RankingEntry findEntryToBeat() {
+        if (!header.incomplete()) {
+            return outcome.winner();
+        }
+        if (!hasScannedResults) {
+            fastestAccepted = QualifyingResults.findQualifyingResult(archive, header, 0, disqualified);
+            hasScannedResults = true;
+        }
+        return fastestAccepted == null ? null : fastestAccepted.toRankingEntry();
+    }
+
     private boolean beatsWinner(String playerId, long reactionMicros) {
         if (outcome.voided() || disqualified.contains(playerId)) {
             return false;
         }
-        RankingEntry winner = outcome.winner();
+        RankingEntry winner = findEntryToBeat();
         if (winner == null || reactionMicros != winner.reactionMicros()) {
             return winner == null || reactionMicros < winner.reactionMicros();
         }

@@ -162,6 +162,7 @@ final class PlayerErasures {
     /** Returns whether disqualifications can make the unranked {@code result} the winner. */
     private static boolean isPossibleSuccessor(RulingHeader header, PlayerResult result) {
         return header.evidence().hasCollectionLimit()
+                && !header.incomplete()
                 && result.judged() != null
                 && result.judged().refusal() == null
                 && !Boolean.FALSE.equals(result.correct());

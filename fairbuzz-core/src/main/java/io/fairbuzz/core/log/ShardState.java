@@ -433,7 +433,8 @@ public final class ShardState {
                 summary,
                 ruling.evidence(),
                 question.getSettings().bodyHash(),
-                ranking.getResults().size());
+                ranking.getResults().size(),
+                ruling.format() == Ranking.INCOMPLETE_FORMAT);
         archive.putRuling(header, ranking);
         feed.appendItem(new FeedItem(FeedItem.Type.RULING, room.getId(), ruling.question(), 0));
         room.openQuestion = null;

@@ -22,6 +22,8 @@ final class OutcomeChecker {
     private final Comparator<Contender> order;
     private final @Nullable Contender winner;
     private final List<Contender> rivals;
+    private final @Nullable Contender fastestAccepted;
+    private final @Nullable Contender fastestPossiblyAccepted;
 
     OutcomeChecker(RuledQuestion question, Outcome outcome, Findings findings) {
         this.question = question;
@@ -36,6 +38,17 @@ final class OutcomeChecker {
                 .filter(rival -> !disqualified.contains(rival.playerId())
                         && !rival.playerId().equals(outcome.winner()))
                 .toList();
+        this.fastestAccepted = findFastestAtTimeLimit(false);
+        this.fastestPossiblyAccepted = findFastestAtTimeLimit(true);
+    }
+
+    private @Nullable Contender findFastestAtTimeLimit(boolean includesUnknown) {
+        return question.reportsWallTimeLimit()
+                ? question.listAcceptedAnswers(includesUnknown).stream()
+                        .filter(accepted -> !disqualified.contains(accepted.playerId()))
+                        .min(order)
+                        .orElse(null)
+                : null;
     }
 
     void checkPlayer(PlayerRound round) {
@@ -71,24 +84,30 @@ final class OutcomeChecker {
                 .findFirst()
                 .orElse(null);
         long reactionUs = reported == null ? record.reportedUs : reported.reactionUs();
+        Contender contender = new Contender(playerId, reactionUs);
         boolean wouldHaveWon = record.answered
                 && question.rules().isQualifying(record.choice)
                 && round.isWithinLimits(reactionUs, question.rules().windowMicros())
-                && beatsWinner(new Contender(playerId, reactionUs));
+                && beatsWinner(contender);
         boolean wrong = reported == null
                 ? wouldHaveWon
+                        && beatsRival(contender, fastestPossiblyAccepted)
                         && "late".equals(record.reply)
                         && (round.isHonest() || record.lateAnswerPlausible)
                         && outcome.lateWinners().size() < MAX_LATE_WINNER_COUNT
-                : !wouldHaveWon || (record.reply != null && !record.reply.equals("late"));
+                : !wouldHaveWon
+                        || !beatsRival(contender, fastestAccepted)
+                        || (record.reply != null && !record.reply.equals("late"));
         if (wrong) {
             findings.addViolation(Violation.WRONG_LATE_WINNER, round.describeFailure("has " + outcome));
         }
     }
 
     private boolean beatsWinner(Contender contender) {
-        return !outcome.voided()
-                && !disqualified.contains(contender.playerId())
-                && (winner == null || order.compare(contender, winner) < 0);
+        return !outcome.voided() && !disqualified.contains(contender.playerId()) && beatsRival(contender, winner);
+    }
+
+    private boolean beatsRival(Contender contender, @Nullable Contender rival) {
+        return rival == null || order.compare(contender, rival) < 0;
     }
 }

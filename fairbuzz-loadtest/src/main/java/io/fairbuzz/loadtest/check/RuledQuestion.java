@@ -6,6 +6,7 @@ import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.Ruling;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -75,6 +76,24 @@ record RuledQuestion(
 
     List<Contender> listContenders() {
         return reportsWallTimeLimit() ? List.of() : Contender.listContenders(room, ruling, rules);
+    }
+
+    /** Returns the qualifying answers of a ruling without a ranking. {@code includesUnknown} adds those without a reply or a ruling frame. */
+    List<Contender> listAcceptedAnswers(boolean includesUnknown) {
+        List<Contender> accepted = new ArrayList<>();
+        for (PlayerRecord player : room.players) {
+            RoundRecord round = player.findRound(record.round);
+            if (round == null || !rules.isQualifying(round.choice)) {
+                continue;
+            }
+            if (round.hasReceipt() || "unranked".equals(round.status)) {
+                accepted.add(new Contender(player.playerId, round.hasReceipt() ? round.acceptedUs : round.rankedUs));
+            } else if (includesUnknown && round.answered && round.reply == null && round.status == null) {
+                long minMicros = round.conflictingUs.stream().reduce(round.reportedUs, Math::min);
+                accepted.add(new Contender(player.playerId, minMicros));
+            }
+        }
+        return accepted;
     }
 
     boolean isWinnerVerified() {

@@ -1,14 +1,11 @@
 package io.fairbuzz.loadtest.check;
 
-import io.fairbuzz.loadtest.history.PlayerRecord;
-import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.workload.QuestionRules;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.Ruling;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -58,30 +55,10 @@ final class RulingChecker {
                     .toList();
             checkCutoff(question, ranked, ranked, violations);
         } else if (ranking.isEmpty()) {
-            checkCutoffWithoutRanking(question, violations);
+            checkCutoff(question, question.listAcceptedAnswers(false), question.listAcceptedAnswers(true), violations);
         } else {
             violations.accept(Violation.WRONG_ORDER, "close_reason is time_limit, but ranked_count=" + ranking.size());
         }
-    }
-
-    /** Only a reply or a ruling frame shows whether an answer was accepted. */
-    private static void checkCutoffWithoutRanking(RuledQuestion question, BiConsumer<Violation, String> violations) {
-        List<Contender> accepted = new ArrayList<>();
-        List<Contender> possiblyAccepted = new ArrayList<>();
-        for (PlayerRecord player : question.room().players) {
-            RoundRecord record = player.findRound(question.record().round);
-            if (record == null || !question.rules().isQualifying(record.choice)) {
-                continue;
-            }
-            if (record.hasReceipt() || "unranked".equals(record.status)) {
-                accepted.add(new Contender(player.playerId, record.hasReceipt() ? record.acceptedUs : record.rankedUs));
-            } else if (record.answered && record.reply == null && record.status == null) {
-                long minMicros = record.conflictingUs.stream().reduce(record.reportedUs, Math::min);
-                possiblyAccepted.add(new Contender(player.playerId, minMicros));
-            }
-        }
-        possiblyAccepted.addAll(accepted);
-        checkCutoff(question, accepted, possiblyAccepted, violations);
     }
 
     /** {@code possiblyAccepted} includes {@code accepted}. */

@@ -285,6 +285,35 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"a, true, false", "a, false, true", "b, true, true", "b, false, false"})
+    void lateWinnerAtTheWallTimeLimitBeatsEveryAcceptedAnswer(
+            String playerId, boolean isReported, boolean expectsViolation) {
+        fixture.closeReason = "time_limit";
+        fixture.question.sentAt = START_AT - 60_000_000;
+        var late = fixture.getRound(playerId);
+        late.reply = "late";
+        fixture.publishRuling();
+        late.status = "no_answer";
+        var lateWinners = isReported ? List.of(new LateAnswer(playerId, late.reportedUs)) : List.<LateAnswer>of();
+        fixture.question.outcome = new Outcome(
+                "room",
+                1,
+                "digest",
+                "time_limit",
+                0,
+                false,
+                null,
+                List.of(),
+                false,
+                null,
+                List.of(),
+                lateWinners,
+                false);
+
+        assertThat(checkHistory("").hasFailure()).isEqualTo(expectsViolation);
+    }
+
+    @ParameterizedTest
     @CsvSource({"deadline, 1", "time_limit, 0"})
     void missedPromptIsAnEligibleRefusalUnlessTheRulingReportsTheLimit(String closeReason, int expectedCount) {
         fixture.getPlayer("a").rounds.clear();
