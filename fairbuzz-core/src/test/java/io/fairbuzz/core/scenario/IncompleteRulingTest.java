@@ -53,6 +53,18 @@ class IncompleteRulingTest {
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo(canWin ? "second" : null);
     }
 
+    /** Expected to fail: the erasure deletes the reaction time that the late answer must beat. */
+    @Test
+    void erasureMakesNoSlowerAnswerALateWinner() {
+        reachTimeLimit(true);
+        shard.submitRequest(new HostRequest.ErasePlayer(ShardFixture.ROOM, "first"));
+        shard.advanceMillis(200);
+        sendLateAnswer(400);
+
+        KnownTimingIssuesTest.expectFailure(
+                () -> assertThat(shard.getJudgedRuling(1).lateWinners()).isEmpty());
+    }
+
     private void reachTimeLimit(boolean isBuzzer) {
         var closeAfter = isBuzzer ? new QuestionSettings.CloseAfter(1, 0) : null;
         shard.openQuestion(1, new QuestionSettings("1", 600_000, 0, null, closeAfter, List.of(), "00"));
