@@ -99,3 +99,5 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
 - 501881 passes on 59 commits of its period, and its original failure is not recorded.
 - Stress seed 83030395, on an uncommitted tree, had `unverified_round_trip` after two of three replicas restarted within 0.5 s of the
   opening. Why the third had no bound was not traced; it may have got the opening in a snapshot.
+- Of 100,000 seeds from 72000000 on cd65717a, two fail, and neither is diagnosed. 72060828 has `unverified_round_trip` after one
+  emptied disk. In 72082382, a player who never got a question's prompt did not get its ruling either.

@@ -99,7 +99,8 @@ public record RecoveryOverride(
                         false,
                         survivors.isEmpty()
                                 ? "NOT recovered, because all its replicas " + replicas
-                                        + " are lost. Start those nodes with empty disks and repeat the command without them in --lost, or restore a backup"
+                                        + " are lost. Restore a backup or, if a replica of the control group survives,"
+                                        + " start those nodes with empty disks and repeat the command without them in --lost"
                                 : "NOT recovered, because --peers lacks its survivors " + survivors));
             }
         });

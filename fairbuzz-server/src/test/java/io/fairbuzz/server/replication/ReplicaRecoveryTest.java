@@ -493,7 +493,9 @@ class ReplicaRecoveryTest {
                         },
                         outcome -> {
                             assertThat(outcome.groupId()).isEqualTo("other");
-                            assertThat(outcome.description()).startsWith("NOT recovered");
+                            assertThat(outcome.description())
+                                    .startsWith("NOT recovered")
+                                    .contains("if a replica of the control group survives, start those nodes");
                             assertThat(outcome.succeeded()).isFalse();
                         });
     }
