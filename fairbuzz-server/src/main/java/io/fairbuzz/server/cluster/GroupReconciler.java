@@ -34,7 +34,7 @@ final class GroupReconciler {
     GroupReconciler(String localNodeId, NodeServices services, ControlClient client) {
         this.localNodeId = localNodeId;
         this.services = services;
-        this.selector = new SuccessorSelector(client::probeNode);
+        this.selector = new SuccessorSelector(client::probeNode, services::measureLoad);
     }
 
     /** Thread-safe. */

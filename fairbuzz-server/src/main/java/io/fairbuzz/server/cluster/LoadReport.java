@@ -24,7 +24,19 @@ public record LoadReport(
     /** A round or a vote needs at least two durable writes in sequence. */
     private static final int SLOW_LOG_SYNC_MILLIS = 500;
 
+    /** A leader with this lag risks missing its heartbeats. */
+    private static final int HIGH_LAG_MILLIS = 500;
+
     boolean hasSlowDisk() {
         return logSyncMillis >= SLOW_LOG_SYNC_MILLIS;
+    }
+
+    /** Returns whether the last burst's lag was high, and above that of {@code other}. */
+    boolean lagsBehind(LoadReport other) {
+        return getLagMillis() > Math.max(HIGH_LAG_MILLIS, other.getLagMillis());
+    }
+
+    private int getLagMillis() {
+        return lag == null ? 0 : lag.lagMillis();
     }
 }

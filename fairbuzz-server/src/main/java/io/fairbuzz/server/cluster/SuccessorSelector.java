@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Selects the receiver of a handover. A failed handover leaves its group without a leader until an election. Thread-safe. */
 final class SuccessorSelector {
@@ -19,13 +20,15 @@ final class SuccessorSelector {
     private record Backoff(long startNanos, long durationNanos) {}
 
     private final Function<String, CompletableFuture<Heartbeat>> probeNode;
+    private final Supplier<LoadReport> localLoad;
     private final Map<Integer, Backoff> backoffs = new ConcurrentHashMap<>();
 
-    SuccessorSelector(Function<String, CompletableFuture<Heartbeat>> probeNode) {
+    SuccessorSelector(Function<String, CompletableFuture<Heartbeat>> probeNode, Supplier<LoadReport> localLoad) {
         this.probeNode = probeNode;
+        this.localLoad = localLoad;
     }
 
-    /** Returns the first of {@code candidates} that is ready and replicating. Only a {@code required} handover ignores the backoff, and accepts a slow disk if there is no other. */
+    /** Returns the first of {@code candidates} that is ready and replicating. Only a {@code required} handover ignores the backoff, and accepts a slow disk or node if there is no other. */
     CompletableFuture<Optional<String>> selectSuccessor(
             int shard, List<String> candidates, boolean required, long nowNanos) {
         Backoff backoff = backoffs.get(shard);
@@ -39,7 +42,9 @@ final class SuccessorSelector {
                 .handle((heartbeat, failure) -> {
                     ReplicaReport report = failure == null && heartbeat.ready() ? heartbeat.findReplica(shard) : null;
                     boolean eligible = report != null && report.isReplicating();
-                    if (eligible && !heartbeat.load().hasSlowDisk()) {
+                    if (eligible
+                            && !heartbeat.load().hasSlowDisk()
+                            && !heartbeat.load().lagsBehind(localLoad.get())) {
                         return CompletableFuture.completedFuture(candidate);
                     }
                     return selectSuccessor(shard, candidates.subList(1, candidates.size()), required, nowNanos)

@@ -7,6 +7,7 @@ import io.fairbuzz.server.auth.SecurityReport;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Seed;
+import io.fairbuzz.server.metrics.LagMeter;
 import io.fairbuzz.server.storage.DiskSpace;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The decisions that a node takes from probes of its peers. */
 class PeerProbesTest {
@@ -60,7 +63,8 @@ class PeerProbesTest {
     @Test
     void handoverAvoidsSlowAndDisconnectedFollowers() {
         SuccessorSelector selector = new SuccessorSelector(
-                nodeId -> createProbe(7, "a", nodeId.equals("slow") ? 600 : 1, nodeId.equals("disconnected")));
+                nodeId -> createProbe(7, "a", nodeId.equals("slow") ? 600 : 1, nodeId.equals("disconnected")),
+                () -> LoadReport.EMPTY);
 
         assertThat(selector.selectSuccessor(0, List.of("slow"), false, 0).join())
                 .isEmpty();
@@ -72,9 +76,22 @@ class PeerProbesTest {
                 .contains("slow");
     }
 
+    @ParameterizedTest
+    @CsvSource({"3000, 10, false, false", "3000, 10, true, true", "400, 10, false, true", "600, 3000, false, true"})
+    void optionalHandoverAvoidsAFollowerWithHighLag(
+            int lagMillis, int localLagMillis, boolean required, boolean expected) {
+        SuccessorSelector selector = new SuccessorSelector(
+                _ -> createProbe(7, "a", createLoadReport(lagMillis), false), () -> createLoadReport(localLagMillis));
+
+        assertThat(selector.selectSuccessor(0, List.of("n2"), required, 0)
+                        .join()
+                        .isPresent())
+                .isEqualTo(expected);
+    }
+
     @Test
     void failedHandoversBackOffUnlessRequired() {
-        SuccessorSelector selector = new SuccessorSelector(_ -> createProbe(7, "a", 1, false));
+        SuccessorSelector selector = new SuccessorSelector(_ -> createProbe(7, "a", 1, false), () -> LoadReport.EMPTY);
         selector.recordHandover(0, false, 0);
         selector.recordHandover(0, false, 0);
 
@@ -96,6 +113,19 @@ class PeerProbesTest {
     /** The node is ready if {@code mapVersion} is positive. */
     private static CompletableFuture<Heartbeat> createProbe(
             long mapVersion, String stampKeyFingerprint, int logSyncMillis, boolean leaderless) {
+        return createProbe(
+                mapVersion,
+                stampKeyFingerprint,
+                new LoadReport(true, Map.of(), Map.of(), null, logSyncMillis),
+                leaderless);
+    }
+
+    private static LoadReport createLoadReport(int lagMillis) {
+        return new LoadReport(true, Map.of(), Map.of(), new LagMeter.Sample(1, lagMillis), 1);
+    }
+
+    private static CompletableFuture<Heartbeat> createProbe(
+            long mapVersion, String stampKeyFingerprint, LoadReport load, boolean leaderless) {
         return completedFuture(new Heartbeat(
                 new Member("n2", "http://n2", new HostPort("n2", 1), "m2", "z0", true, false),
                 4,
@@ -105,7 +135,7 @@ class PeerProbesTest {
                 0,
                 new DiskSpace(1, 1),
                 List.of(new Heartbeat.ReplicaReport(0, false, false, 1, 1, 0, 0, List.of(), leaderless, 3)),
-                new LoadReport(true, Map.of(), Map.of(), null, logSyncMillis),
+                load,
                 List.of(),
                 List.of(),
                 List.of(),
