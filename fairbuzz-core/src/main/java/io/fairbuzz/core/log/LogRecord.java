@@ -210,6 +210,27 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /**
+     * Within {@code delayMicros} of the open question's proposal, no prompt was sent to {@code playerId}, or to anybody if that
+     * is null. That holds for every primary, because a later one starts after this record. No snapshot holds it.
+     */
+    record MarkFirstPrompt(
+            String roomId, int question, @Nullable String playerId, long delayMicros) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(120)
+                    .writeString(roomId)
+                    .writeNumber(question)
+                    .writeString(playerId)
+                    .writeNumber(delayMicros);
+        }
+    }
+
     record CreateRoom(String roomId, RoomSettings settings, RoomMetadata metadata) implements LogRecord {
         public CreateRoom(String roomId, RoomSettings settings) {
             this(roomId, settings, RoomMetadata.NONE);
@@ -476,6 +497,9 @@ public sealed interface LogRecord extends Encodable {
             case 86 -> new MarkSessionEnd(reader.readString(), reader.readString(), reader.readBoolean());
             case 13 -> new MarkClock(reader.readLong(), reader.readLong());
             case 14 -> new MarkServedTime(reader.readString(), reader.readInt(), reader.readLong());
+            case 120 ->
+                new MarkFirstPrompt(
+                        reader.readString(), reader.readInt(), reader.readOptionalString(), reader.readLong());
             case 20 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));
             case 21 -> new ClaimRoomId(reader.readString(), RoomClaim.read(reader));
             case 22 -> new InvitePlayers(reader.readString(), reader.readList(BinaryReader::readString));

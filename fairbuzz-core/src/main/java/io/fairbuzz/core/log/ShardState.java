@@ -116,6 +116,7 @@ public final class ShardState {
             case LogRecord.ConfirmLeadership _ -> false;
             case LogRecord.MarkClock _ -> true;
             case LogRecord.MarkServedTime mark -> findOpenQuestion(mark.roomId(), mark.question()) != null;
+            case LogRecord.MarkFirstPrompt mark -> findOpenQuestion(mark.roomId(), mark.question()) != null;
             case LogRecord.ImportValues values -> {
                 feed.extendTo(archive.importValues(values.values()));
                 yield true;

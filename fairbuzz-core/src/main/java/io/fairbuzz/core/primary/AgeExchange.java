@@ -1,14 +1,19 @@
 package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.RemoteReading;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -25,6 +30,9 @@ final class AgeExchange {
     /** A replica that has not replied by then is unreachable. */
     private static final long REPLY_TIMEOUT_MICROS = 3_000_000;
 
+    /** Drops the age of a question whose room has become idle, or was deleted. */
+    private static final long MAX_PENDING_AGE_MICROS = 600_000_000;
+
     private final ReplicaEnvironment environment;
     private final ShardState state;
     private final QuestionAges ages;
@@ -35,6 +43,9 @@ final class AgeExchange {
     /** The replicas that have not replied since {@link #startQueries}. */
     private final Set<String> silentReplicas = new HashSet<>();
 
+    /** The ages of questions whose opening this replica may have yet to apply. Their source may restart before that. */
+    private final Map<QuestionId, QuestionAge> pendingAges = new LinkedHashMap<>();
+
     private boolean started;
 
     AgeExchange(ReplicaEnvironment environment, ShardState state, QuestionAges ages) {
@@ -43,8 +54,14 @@ final class AgeExchange {
         this.ages = ages;
     }
 
+    /** Keeps the ages that {@code earlier} had before a snapshot replaced its state. */
+    void copyAges(AgeExchange earlier) {
+        pendingAges.putAll(earlier.collectAges(environment.readClock()));
+    }
+
     /** Queries every replica until it replies or times out. Call on election; a new replica does so by itself. */
     void startQueries() {
+        applyPendingAges(environment.readClock());
         started = canQuery();
         if (started) {
             silentReplicas.clear();
@@ -73,6 +90,7 @@ final class AgeExchange {
             }
             urgentQueryCount = Math.max(0, urgentQueryCount - 1);
             nextQueryAt = now + (isAwaitingReports() ? URGENT_QUERY_INTERVAL_MICROS : QUERY_INTERVAL_MICROS);
+            applyPendingAges(now);
             boolean needsAges = lacksAges();
             if (started && (needsAges || isAwaitingReports())) {
                 GatewayPacket query = new GatewayPacket.AgeQuery(environment.getClockId(), now);
@@ -99,10 +117,12 @@ final class AgeExchange {
         ages.relateClock(report.answeredAt(), report.reading());
         long now = environment.readClock();
         for (GatewayPacket.AgeBounds bounds : report.ages()) {
-            if (state.findOpenQuestion(bounds.roomId(), bounds.question()) != null) {
-                ages.addBounds(bounds, report.reading(), now);
-            }
+            pendingAges.merge(
+                    new QuestionId(bounds.roomId(), bounds.question()),
+                    convertBounds(bounds, report.reading(), now),
+                    QuestionAge::withBoundsOf);
         }
+        applyPendingAges(now);
         silentReplicas.remove(nodeId);
         if (silentReplicas.isEmpty()) {
             urgentQueryCount =
@@ -119,16 +139,52 @@ final class AgeExchange {
                 && !environment.listOtherReplicas().isEmpty();
     }
 
-    private List<GatewayPacket.AgeBounds> listBounds() {
-        long now = environment.readClock();
-        List<GatewayPacket.AgeBounds> bounds = new ArrayList<>();
+    /**
+     * Converts the reply to a query of {@code queriedAt}. The upper bound needs no margin for drift: it is a sum of
+     * intervals, and the timer tolerance covers a player's drift from the clock of each.
+     */
+    private static QuestionAge convertBounds(GatewayPacket.AgeBounds bounds, long queriedAt, long now) {
+        QuestionAge age = QuestionAge.createUnknown(now).withOpenedEarliest(queriedAt - bounds.maxMicros());
+        return bounds.minMicros() == Durations.UNKNOWN
+                ? age
+                : age.withOpenedLatest(now - bounds.minMicros() + bounds.minMicros() / RemoteReading.DRIFT_DIVISOR);
+    }
+
+    /** Passes on the pending ages of open questions, and drops those of ruled ones. */
+    private void applyPendingAges(long now) {
+        for (var entries = pendingAges.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<QuestionId, QuestionAge> entry = entries.next();
+            QuestionId id = entry.getKey();
+            Room room = state.findLiveRoom(id.roomId());
+            if (state.findOpenQuestion(id.roomId(), id.question()) != null) {
+                ages.addBounds(id.roomId(), entry.getValue(), now);
+            }
+            if ((room != null && room.getLastQuestion() >= id.question())
+                    || entry.getValue().getMaxMicros(now) > MAX_PENDING_AGE_MICROS) {
+                entries.remove();
+            }
+        }
+    }
+
+    /** Returns every age with an upper bound. */
+    private Map<QuestionId, QuestionAge> collectAges(long now) {
+        applyPendingAges(now);
+        Map<QuestionId, QuestionAge> collected = new LinkedHashMap<>(pendingAges);
         for (Room room : state.getLiveRooms()) {
             QuestionAge age = ages.getAge(room.getId(), now);
             if (age.openedEarliest() != null) {
-                bounds.add(new GatewayPacket.AgeBounds(
-                        room.getId(), room.getLastQuestion(), age.getMinMicros(now), age.getMaxMicros(now)));
+                collected.put(new QuestionId(room.getId(), room.getLastQuestion()), age);
             }
         }
+        return collected;
+    }
+
+    private List<GatewayPacket.AgeBounds> listBounds() {
+        long now = environment.readClock();
+        List<GatewayPacket.AgeBounds> bounds = new ArrayList<>();
+        collectAges(now)
+                .forEach((id, age) -> bounds.add(new GatewayPacket.AgeBounds(
+                        id.roomId(), id.question(), age.getMinMicros(now), age.getMaxMicros(now))));
         return bounds;
     }
 }

@@ -66,6 +66,7 @@ final class ClosedQuestions {
                         QuestionAge.createUnknown(0),
                         new AnswerContext(
                                 0,
+                                0,
                                 RemoteReading.NONE,
                                 header.evidence().failover(),
                                 0,

@@ -1,22 +1,33 @@
 package io.fairbuzz.core.primary;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.RemoteReading;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which session of a player is the first to be sent one question's prompt. That session's timer starts at its
  * prompt, and any later session's at the opening. In doubt, the session that held the seat at the opening was the first.
  */
 final class FirstPrompts {
+    /** A prompt that follows the proposal sooner is not logged, because its delay is within the tolerance of a flag. */
+    private static final long MIN_LOGGED_DELAY_MICROS = 25_000;
+
     private final String roomId;
     private final Question decided;
     private final CommitPipeline pipeline;
+    private final ReplicaEnvironment environment;
+
+    /** Follows the clock readings that were logged for the opening. */
+    private final long proposedLatest;
     /** The players who are known to have been sent no prompt. */
     private final Set<String> unpromptedPlayers = new HashSet<>();
     /** The first session of each player who has left {@link #unpromptedPlayers}. */
@@ -28,10 +39,17 @@ final class FirstPrompts {
     /** The age of each player's earliest display that a gateway has reported. */
     private final Map<String, RemoteReading> displayAgesByPlayer = new HashMap<>();
 
-    FirstPrompts(String roomId, Question decided, CommitPipeline pipeline) {
+    FirstPrompts(
+            String roomId, Question decided, QuestionAge age, CommitPipeline pipeline, ReplicaEnvironment environment) {
         this.roomId = roomId;
         this.decided = decided;
         this.pipeline = pipeline;
+        this.environment = environment;
+        this.proposedLatest = age.inherited() ? age.openedLatest() : requireNonNull(age.openedEarliest());
+    }
+
+    void recordFanOut(long now) {
+        proposeFirstPrompt(null, now);
     }
 
     /** Records that the opening found no welcomed connection of {@code player}. */
@@ -47,9 +65,14 @@ final class FirstPrompts {
     }
 
     /** Call before the join's commit is awaited, so that the log stops denying a prompt before one is sent. */
-    void recordJoin(Player player) {
+    void recordJoin(Player player, long now) {
         if (proposePromptWithheld(player.id, false)) {
             unpromptedPlayers.add(player.id);
+            // A later primary may start the timer of any other session at the opening.
+            if (player.sessionHash
+                    == requireNonNull(decided.findParticipant(player.id)).sessionHash()) {
+                proposeFirstPrompt(player.id, now);
+            }
         }
     }
 
@@ -87,6 +110,14 @@ final class FirstPrompts {
     boolean followsPromptedSession(Player player, Participant participant) {
         return !unpromptedPlayers.contains(player.id)
                 && sessionHashesByPlayer.getOrDefault(player.id, participant.sessionHash()) != player.sessionHash;
+    }
+
+    private void proposeFirstPrompt(@Nullable String playerId, long now) {
+        var mark = new LogRecord.MarkFirstPrompt(roomId, decided.getNumber(), playerId, now - proposedLatest);
+        if (mark.delayMicros() >= MIN_LOGGED_DELAY_MICROS
+                && environment.getProtocolVersion() >= mark.getProtocolVersion()) {
+            pipeline.proposeRecord(mark);
+        }
     }
 
     private boolean proposePromptWithheld(String playerId, boolean withheld) {

@@ -5,20 +5,37 @@ import io.fairbuzz.core.model.Durations;
 /**
  * The primary's observations of one answer. Times are on its clock.
  *
+ * @param heldMicros for how long the gateway had the answer before it sent it, on its own clock
  * @param firstPromptedAt precedes the start of every timer of the player; {@link RemoteReading#NONE} if only the opening does
  * @param exclusiveMicros for how long from the start of the fan-out no other gateway had the question
  * @param otherRoundTripMicros the shortest round trip of the player's other prompted connections, or {@link Long#MAX_VALUE}
  * @param protocolVersion the version in which the answer is logged
  */
 public record AnswerContext(
-        long arrivedLatest,
+        long receivedAt,
+        long heldMicros,
         long firstPromptedAt,
         boolean shardDisturbed,
         long exclusiveMicros,
         long otherRoundTripMicros,
         int protocolVersion) {
+    /** Two clocks differ in rate by at most one part in this many. */
+    private static final long MAX_DRIFT_DIVISOR = 1000;
+
+    /** The hold is subtracted, so the tolerance of the remaining round trip does not cover its drift. */
+    long getLatestArrival() {
+        return receivedAt - heldMicros + heldMicros / MAX_DRIFT_DIVISOR;
+    }
+
+    /** Ignores the transit from the gateway. */
+    long getEarliestArrival() {
+        return receivedAt - heldMicros - heldMicros / MAX_DRIFT_DIVISOR;
+    }
+
     /** Returns the longest possible time from {@link #firstPromptedAt} to the arrival, or {@link Durations#UNKNOWN}. */
     long getPromptAgeMicros() {
-        return firstPromptedAt == RemoteReading.NONE ? Durations.UNKNOWN : Math.max(0, arrivedLatest - firstPromptedAt);
+        return firstPromptedAt == RemoteReading.NONE
+                ? Durations.UNKNOWN
+                : Math.max(0, getLatestArrival() - firstPromptedAt);
     }
 }

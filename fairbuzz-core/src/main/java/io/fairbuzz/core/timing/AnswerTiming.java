@@ -44,8 +44,11 @@ public record AnswerTiming(
      */
     public AnswerEvidence toEvidence(
             long reactionMicros, QuestionAge age, AnswerContext context, boolean rejoined, boolean disqualified) {
-        long minAgeMicros = age.getMinMicros(context.arrivedLatest());
-        long maxAgeMicros = age.getMaxMicros(context.arrivedLatest());
+        long maxAgeMicros = computeMaxAgeMicros(reactionMicros, age, context.getLatestArrival());
+        long minAgeMicros = age.getMinMicros(context.getEarliestArrival());
+        if (maxAgeMicros != Durations.UNKNOWN) {
+            minAgeMicros = Math.min(minAgeMicros, maxAgeMicros);
+        }
         long wallMicros = maxRoundTripMicros;
         if (wallMicros == Durations.UNKNOWN || rejoined) {
             wallMicros = maxAgeMicros;
@@ -85,6 +88,13 @@ public record AnswerTiming(
                 stalled,
                 hasPromptDelay && disqualified,
                 context.protocolVersion() >= NodeProtocol.VERSION_4);
+    }
+
+    /** Counts from the room's first prompt, unless that would refuse the answer: a new session's timer may start at the commit. */
+    private static long computeMaxAgeMicros(long reactionMicros, QuestionAge age, long arrivedAt) {
+        long ageMicros = age.getMaxMicros(arrivedAt);
+        long promptAgeMicros = age.getMaxMicros(arrivedAt - age.promptDelays().getRoomDelayMicros());
+        return ReactionBounds.exceedsRoundTrip(reactionMicros, promptAgeMicros) ? ageMicros : promptAgeMicros;
     }
 
     /** The prompt may have been read on a faster connection, so the answer's own does not explain its whole round trip. */

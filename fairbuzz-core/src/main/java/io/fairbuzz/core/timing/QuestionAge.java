@@ -11,37 +11,56 @@ import org.jspecify.annotations.Nullable;
  * @param measured whether {@code openedLatest} is from the arrival of that commit, which can be late; false after a restart
  * @param inherited whether an earlier primary opened the question
  * @param servedMicros for how long earlier primaries have run with the question open
+ * @param promptDelays follows the log. Unless it is empty, {@code openedEarliest} precedes the proposal
  */
 public record QuestionAge(
-        @Nullable Long openedEarliest, long openedLatest, boolean measured, boolean inherited, long servedMicros) {
+        @Nullable Long openedEarliest,
+        long openedLatest,
+        boolean measured,
+        boolean inherited,
+        long servedMicros,
+        FirstPromptDelays promptDelays) {
     /** Bounds that are further apart can change a flag. */
     private static final long MAX_PRECISE_INTERVAL_MICROS = 50_000;
 
     public static QuestionAge createProposed(long proposedAt, long appliedAt) {
-        return new QuestionAge(proposedAt, appliedAt, true, false, 0);
+        return new QuestionAge(proposedAt, appliedAt, true, false, 0, new FirstPromptDelays());
     }
 
     public static QuestionAge createInherited(@Nullable Long openedEarliest, long appliedAt, boolean measured) {
-        return new QuestionAge(openedEarliest, appliedAt, measured, true, 0);
+        return new QuestionAge(openedEarliest, appliedAt, measured, true, 0, new FirstPromptDelays());
     }
 
     public static QuestionAge createUnknown(long now) {
-        return new QuestionAge(null, now, false, true, 0);
+        return new QuestionAge(null, now, false, true, 0, new FirstPromptDelays());
     }
 
     public QuestionAge withServedMicros(long micros) {
-        return new QuestionAge(openedEarliest, openedLatest, measured, inherited, micros);
+        return new QuestionAge(openedEarliest, openedLatest, measured, inherited, micros, promptDelays);
     }
 
     /** Returns this age with the tighter of {@code earliest} and {@link #openedEarliest}. */
     public QuestionAge withOpenedEarliest(long earliest) {
         long bound = openedEarliest == null ? earliest : Math.max(openedEarliest, earliest);
-        return new QuestionAge(bound, openedLatest, measured, inherited, servedMicros);
+        return new QuestionAge(bound, openedLatest, measured, inherited, servedMicros, promptDelays);
     }
 
     /** Returns this age with the tighter of the measured {@code latest} and {@link #openedLatest}. */
     public QuestionAge withOpenedLatest(long latest) {
-        return new QuestionAge(openedEarliest, Math.min(openedLatest, latest), true, inherited, servedMicros);
+        return new QuestionAge(
+                openedEarliest, Math.min(openedLatest, latest), true, inherited, servedMicros, promptDelays);
+    }
+
+    /** Returns this age with the tighter bounds of it and {@code other}. */
+    public QuestionAge withBoundsOf(QuestionAge other) {
+        QuestionAge age = other.openedEarliest == null ? this : withOpenedEarliest(other.openedEarliest);
+        return other.measured ? age.withOpenedLatest(other.openedLatest) : age;
+    }
+
+    /** Returns a time after the opening that precedes every timer of {@code playerId}, or {@link RemoteReading#NONE}. */
+    public long findFirstPromptTime(String playerId) {
+        Long delayMicros = promptDelays.findPlayerDelayMicros(playerId);
+        return openedEarliest == null || delayMicros == null ? RemoteReading.NONE : openedEarliest + delayMicros;
     }
 
     public boolean hasBothBounds() {

@@ -134,6 +134,25 @@ class AgeExchangeTest {
                 .containsExactly(3_000_000L);
     }
 
+    /** The schedule of simulation seed 72060828: the only replica that keeps its clock has yet to apply the opening. */
+    @ParameterizedTest
+    @CsvSource({"1000000, true", "601000000, false"})
+    void laggingReplicaPassesOnAReportedAge(long delayMicros, boolean expectedReported) {
+        var reported = new GatewayPacket.AgeBounds(ROOM, 2, 0, 100_000);
+        restarted.exchange.receiveReport(
+                "other",
+                new GatewayPacket.AgeReport(
+                        2, restarted.readClock(), new GatewayPacket.ClockReading(1, 0), List.of(reported)));
+        trueTime = delayMicros;
+
+        restarted.exchange.answerQuery("other", new GatewayPacket.AgeQuery(3, 0));
+
+        var expected = new GatewayPacket.AgeBounds(ROOM, 2, delayMicros, delayMicros + 100_000);
+        assertThat(((GatewayPacket.AgeReport) restarted.sentPackets.remove()).ages())
+                .isEqualTo(expectedReported ? List.of(expected) : List.of());
+        assertThat(restarted.ages.countBoundedAges()).isZero();
+    }
+
     @Test
     void newReplicaRepeatsALostQuery() {
         for (; trueTime <= 100_000; trueTime += 50_000) {

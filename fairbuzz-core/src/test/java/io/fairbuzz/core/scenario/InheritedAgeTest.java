@@ -2,6 +2,12 @@ package io.fairbuzz.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.timing.AnswerContext;
+import io.fairbuzz.core.timing.AnswerTiming;
+import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.RemoteReading;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +76,51 @@ class InheritedAgeTest {
         shard.advanceMillis(50);
 
         assertThat(replacement.frames).contains(expectedReply);
+    }
+
+    /** The gateway's clock gains 0.1% while it holds the answer, which leaves 240 ms of the question's age of 300 ms. */
+    @Test
+    void driftDuringALongHoldRefusesNoAnswer() {
+        var context = new AnswerContext(60_300_000, 60_060_000, RemoteReading.NONE, true, 0, Long.MAX_VALUE, 4);
+
+        AnswerEvidence evidence = AnswerTiming.UNMEASURED.toEvidence(
+                290_000, QuestionAge.createInherited(0L, 0, true), context, true, false);
+
+        assertThat(evidence.maxRoundTripMicros()).isBetween(300_000L, 301_000L);
+    }
+
+    @Test
+    void ageSurvivesASnapshotInstallation() {
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(1000);
+        original.session.onClosed(false);
+        shard.installSnapshot();
+        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(300);
+        replacement.sendAnswer(original.prompt, 1000);
+        shard.advanceMillis(50);
+
+        assertThat(replacement.ruling.winner().flags()).doesNotContain("unverified_round_trip");
+    }
+
+    /** A time that only the age since the proposal covers is accepted. */
+    @ParameterizedTest
+    @CsvSource({"4, 1300, 1300", "4, 1450, 1500", "3, 1300, 1500"})
+    void roundTripAfterAFailoverOmitsASlowCommit(int protocolVersion, int reactionMillis, long expectedMillis) {
+        shard.protocolVersion = protocolVersion;
+        shard.commitsHeld = true;
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(200);
+        shard.commitsHeld = false;
+        shard.advanceMillis(1000);
+        shard.failOver();
+        shard.advanceMillis(295);
+        shard.joinPlayer(shard.gatewayB, "player").sendAnswer(reactionMillis);
+        shard.advanceMillis(50);
+
+        JudgedAnswer judged = shard.getAnswer(1, "player").judged();
+        assertThat(judged.refusal()).isNull();
+        assertThat(judged.evidence().maxRoundTripMicros() / 1000).isBetween(expectedMillis, expectedMillis + 5);
     }
 
     /** Returns 4,300 ms after the opening, of which the new primary heard 3,000 ms late. */

@@ -13,57 +13,6 @@ class KnownTimingIssuesTest {
     final ShardFixture shard = new ShardFixture();
     final TestConnection player = shard.joinPlayer(shard.gatewayA, "player");
 
-    /** A snapshot holds no clock reading. */
-    @Test
-    void replicaThatGotTheOpeningInASnapshotBoundsTheRoundTrip() {
-        shard.openQuestion(1, 5000);
-        shard.advanceMillis(1000);
-        player.session.onClosed(false);
-        shard.installSnapshot();
-        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "player");
-        shard.advanceMillis(300);
-        replacement.sendAnswer(player.prompt, 1000);
-        shard.advanceMillis(50);
-
-        List<String> flags = replacement.ruling.winner().flags();
-        expectFailure(() -> assertThat(flags).doesNotContain("unverified_round_trip"));
-    }
-
-    /** A new primary counts from the proposal, because the opening primary's fan-out need not have been the first. */
-    @Test
-    void slowCommitIsNoUnexplainedDelayAfterAFailover() {
-        shard.commitsHeld = true;
-        shard.openQuestion(1, 10_000);
-        shard.advanceMillis(200);
-        shard.commitsHeld = false;
-        shard.advanceMillis(1000);
-        shard.failOver();
-        shard.advanceMillis(295);
-        shard.joinPlayer(shard.gatewayB, "player").sendAnswer(1300);
-        shard.advanceMillis(50);
-
-        long unexplainedMillis =
-                shard.getAnswer(1, "player").judged().evidence().unexplainedDelayMillis();
-        expectFailure(() -> assertThat(unexplainedMillis).isLessThan(50));
-    }
-
-    /** The log does not hold the time of that prompt. */
-    @Test
-    void lateFirstPromptBoundsTheReactionAfterAFailover() {
-        player.session.onClosed(false);
-        shard.advanceMillis(100);
-        shard.openQuestion(1, 10_000);
-        shard.advanceMillis(3000);
-        TestConnection rejoined = shard.joinPlayer(shard.gatewayB, "player");
-        shard.failOver();
-        shard.advanceMillis(300);
-        rejoined.sendAnswer(2500);
-        shard.advanceMillis(50);
-
-        assertThat(shard.getAnswer(1, "player").judged()).isNotNull();
-        expectFailure(() -> assertThat(rejoined.frames).contains("refusal EXCEEDS_ROUND_TRIP"));
-    }
-
     /** Up to the answer, the server observes the same as on a link that stays slow. */
     @Test
     void spikeThatEndsJustBeforeTheAnswerExplainsNothing() {

@@ -38,6 +38,22 @@ class LateFirstPromptTest {
         assertThat(rejoined.frames).contains(expectedReply);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "session-1, 1600, receipt 1600",
+        "session-1, 1700, refusal EXCEEDS_ROUND_TRIP",
+        "session-2, 4600, receipt 4600"
+    })
+    void firstPromptBoundsItsSessionAfterAFailover(String sessionId, int reactionMillis, String expectedReply) {
+        rejoinPlayer("session-1").session.onClosed(false);
+        shard.failOver();
+        TestConnection later = rejoinPlayer(sessionId);
+        later.sendAnswer(reactionMillis);
+        shard.advanceMillis(50);
+
+        assertThat(later.frames).contains(expectedReply);
+    }
+
     @Test
     void acceptedAnswerGetsNoCreditForTheLatePrompt() {
         rejoinPlayer("session-1").sendAnswer(300);
