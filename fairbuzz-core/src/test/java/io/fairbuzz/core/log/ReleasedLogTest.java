@@ -1,0 +1,125 @@
+package io.fairbuzz.core.log;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Replays the logs that {@code tools/log-fixture} took from release 0.3.0. Each record must have the effect, and each snapshot the
+ * bytes, that it had there, or replicas diverge in an upgrade. An entry whose apply threw there must apply.
+ */
+class ReleasedLogTest {
+    private static final Path FIXTURE_FILE =
+            Path.of(System.getProperty("log.fixture", "src/test/resources/release-0.3.0-logs.txt.gz"));
+
+    enum ActionAfterEntry {
+        NONE,
+        SNAPSHOT,
+        RESTART
+    }
+
+    private record AppliedEntry(String entryHex, String effects, String checksum) {
+        static AppliedEntry parseLine(String line) {
+            String[] fields = line.split(" ", -1);
+            return new AppliedEntry(fields[0], fields[1], fields[2]);
+        }
+
+        byte[] getBytes() {
+            return HexFormat.of().parseHex(entryHex);
+        }
+
+        boolean hasThrown() {
+            return effects.equals(LogReplayer.THREW);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void replayStoresTheSameBytes(ActionAfterEntry action) throws IOException {
+        List<List<AppliedEntry>> histories = readHistories();
+        for (int historyIndex = 0; historyIndex < histories.size(); historyIndex++) {
+            List<AppliedEntry> history = histories.get(historyIndex);
+            int lastAppliedIndex = history.size() - (history.getLast().hasThrown() ? 2 : 1);
+            LogReplayer replayer = new LogReplayer();
+            for (int index = 0; index <= lastAppliedIndex; index++) {
+                AppliedEntry expected = history.get(index);
+                Object[] location = {historyIndex, index, LogEntry.decode(expected.getBytes())};
+                assertThat(replayer.applyEntry(expected.getBytes()))
+                        .as("effects in history %d of entry %d: %s", location)
+                        .isEqualTo(expected.effects());
+                if (action != ActionAfterEntry.NONE || index == lastAppliedIndex) {
+                    assertThat(replayer.computeChecksum())
+                            .as("checksum in history %d after entry %d: %s", location)
+                            .isEqualTo(expected.checksum());
+                }
+                if (action == ActionAfterEntry.RESTART) {
+                    replayer.restartFromSnapshot();
+                }
+            }
+            if (history.getLast().hasThrown()) {
+                replayer.applyEntry(history.getLast().getBytes());
+            }
+        }
+    }
+
+    @Test
+    void everyRecordTypeOfTheReleaseTakesEffect() throws IOException {
+        Set<Class<?>> effectiveTypes = new HashSet<>();
+        for (AppliedEntry entry : readHistories().stream().flatMap(List::stream).toList()) {
+            List<LogRecord> records = LogEntry.decode(entry.getBytes()).records();
+            for (int index = 0; index < records.size() && !entry.hasThrown(); index++) {
+                if (entry.effects().charAt(index) == '1' || records.get(index) instanceof LogRecord.ConfirmLeadership) {
+                    effectiveTypes.add(records.get(index).getClass());
+                }
+            }
+        }
+        assertThat(effectiveTypes)
+                .contains(
+                        LogRecord.SeatPlayer.class,
+                        LogRecord.MarkPresence.class,
+                        LogRecord.UnseatPlayer.class,
+                        LogRecord.OpenQuestion.class,
+                        LogRecord.BindAnswer.class,
+                        LogRecord.BindPass.class,
+                        LogRecord.MarkPromptWithheld.class,
+                        LogRecord.Ruling.class,
+                        LogRecord.ConfirmLeadership.class,
+                        LogRecord.MarkClock.class,
+                        LogRecord.MarkServedTime.class,
+                        LogRecord.CreateRoom.class,
+                        LogRecord.ClaimRoomId.class,
+                        LogRecord.InvitePlayers.class,
+                        LogRecord.SetBan.class,
+                        LogRecord.RemovePlayer.class,
+                        LogRecord.Judge.class,
+                        LogRecord.CloseRoom.class,
+                        LogRecord.DeleteRoom.class,
+                        LogRecord.AdvanceRetentionClock.class,
+                        LogRecord.CheckExpiry.class,
+                        LogRecord.ImportPage.class,
+                        LogRecord.MigrateRoster.class,
+                        LogRecord.StartPlayerErasure.class,
+                        LogRecord.ContinuePlayerErasure.class,
+                        LogRecord.AnnounceMedia.class);
+    }
+
+    private static List<List<AppliedEntry>> readHistories() throws IOException {
+        try (var input = new GZIPInputStream(Files.newInputStream(FIXTURE_FILE))) {
+            return Arrays.stream(new String(input.readAllBytes(), US_ASCII).split("\n\n"))
+                    .map(history -> history.lines().map(AppliedEntry::parseLine).toList())
+                    .toList();
+        }
+    }
+}
