@@ -9,24 +9,52 @@ import { join } from 'node:path';
  */
 
 /**
- * Returns a review for each doubtful winner of a room whose questions are all ruled.
+ * Returns a review for each doubtful winner of a room's ruled questions.
  * @param {HostClient} host
  * @param {string} roomId
  * @returns {Promise<Review[]>}
  */
 export async function listReviews(host, roomId) {
-  const bannedIds = new Set();
-  for await (const player of host.listPlayers(roomId))
-    if (player.presence === 'banned') bannedIds.add(player.player_id);
+  const bannedIds = await listBannedIds(host, roomId);
+  const outcomes = [];
   const reviews = [];
-  for await (const { question, outcome } of host.listQuestions(roomId)) {
+  for await (const { question, body, outcome } of host.listQuestions(roomId)) {
+    if (outcome) outcomes.push(outcome);
     if (!outcome?.winner) continue;
     const concerns = listConcerns(outcome, bannedIds.has(outcome.winner));
+    if (body?.allowed_players)
+      concerns.push(...listQualificationConcerns(outcomes.slice(0, -1), outcome.winner, body.allowed_players));
     const subject = { room_id: roomId, question, player_id: outcome.winner, concerns };
     const reviewId = createHash('sha256').update(JSON.stringify(subject)).digest('hex').slice(0, 16);
     if (concerns.length > 0) reviews.push({ review_id: reviewId, ...subject });
   }
   return reviews;
+}
+
+/**
+ * @param {HostClient} host
+ * @param {string} roomId
+ */
+export async function listBannedIds(host, roomId) {
+  const bannedIds = new Set();
+  for await (const player of host.listPlayers(roomId))
+    if (player.presence === 'banned') bannedIds.add(player.player_id);
+  return bannedIds;
+}
+
+/**
+ * A judgement or a late answer can show afterward that `allowedIds` were the wrong finalists.
+ * @param {Outcome[]} earlierOutcomes
+ * @param {string} winnerId
+ * @param {string[]} allowedIds
+ */
+function listQualificationConcerns(earlierOutcomes, winnerId, allowedIds) {
+  return earlierOutcomes.flatMap(({ question, judgements, late_winners = [] }) => [
+    ...(judgements.some(({ player_id }) => player_id === winnerId) ? [`disqualified_from:${question}`] : []),
+    ...late_winners
+      .filter(({ player_id }) => !allowedIds.includes(player_id))
+      .map(({ player_id }) => `eliminated_late_winner:${player_id}`),
+  ]);
 }
 
 /**

@@ -66,7 +66,7 @@ export async function runShow(host, show, ledger, reviewQueue) {
         if (room && !room.closed) {
           if (room.last_question === 0) await invitePlayers(host, roomId, roomIndex, players);
           if (room.last_question === 0) await announcePictures(host, roomId, questions);
-          await playQuestions(host, roomId, questions);
+          await playQuestions(host, roomId, questions, reviewQueue);
           await closeAfterReview(host, roomId, room.max_link_delay_ms + RECONNECT_ALLOWANCE_MS, reviewQueue);
         }
       } catch (error) {
@@ -139,8 +139,9 @@ async function invitePlayers(host, roomId, roomIndex, playerIds) {
  * @param {HostClient} host
  * @param {string} roomId
  * @param {QuestionPlan[]} plans
+ * @param {ReviewQueue} reviewQueue
  */
-async function playQuestions(host, roomId, plans) {
+async function playQuestions(host, roomId, plans, reviewQueue) {
   /** @type {string[]} */
   let wrongPlayerIds = [];
   /** @type {string[] | undefined} */
@@ -172,8 +173,10 @@ async function playQuestions(host, roomId, plans) {
         .catch(ignoreErrorCode('player_not_found'));
     }
     for (const playerId of banned) await host.banPlayer(roomId, playerId, 'Broke the rules').catch(ignoreRestoredRoom);
-    if (qualifier_count !== undefined)
-      qualifierIds = (await selectQualifiers(host, roomId, question, qualifier_count)) ?? qualifierIds;
+    if (qualifier_count === undefined) continue;
+    // A rejected winner must not take a finalist's slot.
+    await waitUntil(() => applyDecisions(host, roomId, reviewQueue, question));
+    qualifierIds = (await selectQualifiers(host, roomId, question, qualifier_count)) ?? qualifierIds;
   }
 }
 
@@ -195,11 +198,13 @@ async function announcePictures(host, roomId, plans) {
  * @param {HostClient} host
  * @param {string} roomId
  * @param {ReviewQueue} reviewQueue
+ * @param {number} [question] The only question to review; by default all.
  * @returns {Promise<boolean>} Whether every doubtful winner is approved, or the room is closed already.
  */
-async function applyDecisions(host, roomId, reviewQueue) {
+async function applyDecisions(host, roomId, reviewQueue, question) {
   let isApproved = true;
   for (const review of await listReviews(host, roomId)) {
+    if (question !== undefined && review.question !== question) continue;
     const decision = reviewQueue.requestDecision(review);
     if (decision === 'reject')
       await host.disqualifyPlayer(roomId, review.question, review.player_id, 'Rejected in review');

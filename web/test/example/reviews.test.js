@@ -29,6 +29,7 @@ const FLAGGED_ROOM = { players: ['delayed', 'fast'], questions: [{ body }] };
 const ROOMS = {
   approved: FLAGGED_ROOM,
   rejected: FLAGGED_ROOM,
+  final_of_rejected: { ...FLAGGED_ROOM, questions: [{ body, qualifier_count: 1 }, { body }] },
   closed_approved: FLAGGED_ROOM,
   closed_rejected: { players: ['fast', 'slow'], questions: [{ body, banned: ['fast'] }] },
   rebound: { players: ['fast', 'slow'], questions: [{ body, rebound: true }, { body }] },
@@ -85,7 +86,7 @@ test('pays a doubtful winner only after approval, and never a wrong buzzer', { t
     }
   };
 
-  await waitUntil(() => listPendingReviews(join(cwd, 'state')).length === 4);
+  await waitUntil(() => listPendingReviews(join(cwd, 'state')).length === 5);
   const reviews = listPendingReviews(join(cwd, 'state'));
   for (const { room_id } of reviews) if (roomNames[room_id].startsWith('closed')) await host.closeRoom(room_id);
   await waitUntil(() => readPayouts('heldPayouts').length + readPayouts('payouts').length >= 5);
@@ -103,12 +104,14 @@ test('pays a doubtful winner only after approval, and never a wrong buzzer', { t
   assert.deepEqual(readPayouts('payouts'), [
     'approved 1 delayed',
     'closed_approved 1 delayed',
+    'final_of_rejected 1 fast',
+    'final_of_rejected 2 fast',
     'knock_out 1 slow',
     'knock_out 2 slow',
     'rebound 2 slow',
     'rejected 1 fast',
   ]);
-  assert.equal(runCommand(cwd, process.execPath, 'audit.js', 'state'), 'Verified 6 payouts');
+  assert.equal(runCommand(cwd, process.execPath, 'audit.js', 'state'), 'Verified 8 payouts');
 });
 
 test('a late answer or a restore makes a verified winner doubtful', async (context) => {
@@ -123,5 +126,28 @@ test('a late answer or a restore makes a verified winner doubtful', async (conte
   assert.deepEqual(
     reviews.map(({ question, concerns }) => `${question} ${concerns}`),
     ['2 late_winner:bo', '3 judgements_may_be_missing'],
+  );
+});
+
+test("a qualifier's later judgement or late winner makes the final's winner doubtful", async (context) => {
+  const qualifier = {
+    question: 1,
+    winner: null,
+    judgements: [{ player_id: 'ana' }],
+    late_winners: [{ player_id: 'bo' }, { player_id: 'cy' }],
+  };
+  const outcome = { winner: 'ana', winner_flags: [], winner_verified: true, judgements: [] };
+  const questions = [
+    { question: 1, outcome: qualifier },
+    { question: 2, outcome, body: { allowed_players: ['ana', 'cy'] } },
+    { question: 3, outcome, body: {} },
+  ];
+  const node = await startFakeNode(context, () => ({ body: { players: [], questions, next: null } }));
+
+  const reviews = await listReviews(new HostClient({ urls: [node.url], apiKey: 'key' }), 'r1');
+
+  assert.deepEqual(
+    reviews.map(({ question, concerns }) => `${question} ${concerns}`),
+    ['2 disqualified_from:1,eliminated_late_winner:bo'],
   );
 });
