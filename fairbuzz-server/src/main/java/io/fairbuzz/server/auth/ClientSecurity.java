@@ -20,7 +20,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -253,11 +252,13 @@ public final class ClientSecurity implements AutoCloseable {
     }
 
     private String describeRevocations() {
-        Set<String> positions = revokedApiKeys.keySet();
-        return positions.isEmpty()
-                ? ""
-                : " These previous keys are refused, because the edit deleted them: " + String.join(", ", positions)
-                        + ".";
+        Map<String, String> revoked = revokedApiKeys;
+        List<String> inForce = new ArrayList<>();
+        List<String> refused = new ArrayList<>();
+        keys.get()
+                .getApiKeysByPosition()
+                .forEach((position, key) -> (revoked.containsValue(key) ? refused : inForce).add(position));
+        return " Previous API keys in force: " + inForce + ". Refused: " + refused + ".";
     }
 
     private static String computeFingerprint(List<String> secrets) {

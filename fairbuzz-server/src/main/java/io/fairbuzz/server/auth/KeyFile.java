@@ -11,7 +11,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +89,18 @@ public record KeyFile(
     public void write(Path file) throws IOException {
         String json = HostJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this);
         DurableFiles.replaceFile(file, (json + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the API keys of both lists by their position, such as {@code api_keys[0]}. */
+    Map<String, String> getApiKeysByPosition() {
+        Map<String, String> keysByPosition = new LinkedHashMap<>();
+        for (int index = 0; index < apiKeys.size(); index++) {
+            keysByPosition.put("api_keys[" + index + "]", apiKeys.get(index));
+        }
+        for (int index = 0; index < readOnlyApiKeys.size(); index++) {
+            keysByPosition.put("read_only_api_keys[" + index + "]", readOnlyApiKeys.get(index));
+        }
+        return keysByPosition;
     }
 
     /** Returns the secrets whose public keys are published. The first one signs. */

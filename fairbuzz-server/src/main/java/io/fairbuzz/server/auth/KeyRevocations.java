@@ -1,29 +1,32 @@
 package io.fairbuzz.server.auth;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the API keys that an invalid edit of the key file deletes or comments out, so that a typo cannot undo a revocation. */
+/**
+ * Finds the API keys that an invalid edit of the key file revokes. A previous key stays in force only if it is still a whole
+ * value of its field, outside comments. So text that may be either a typo or a removal counts as a removal.
+ */
 final class KeyRevocations {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|([\"\\\\/]))");
-    private static final Pattern READ_ONLY_LIST =
-            Pattern.compile("\"read_only_api_keys\"\\s*:\\s*\\[(?:\\s*\"(?:[^\"\\\\]|\\\\.)*+\"\\s*,?)*+");
+    private static final String WORD = "[!-~&&[^\"',;:\\[\\]{}]]++";
+    private static final String COMMENT = "(?://|#|;|--).*|/\\*(?s:.*?)(?:\\*/|\\z)";
 
-    /** Matches a string in group 1, or else a comment. A comment marker inside a word is part of an unquoted key. */
-    private static final Pattern STRING_OR_COMMENT = Pattern.compile(
-            "(\"(?:[^\"\\\\\\n]|\\\\.)*+\")|(?<![^\\s\",:\\[\\]{])(?:(?://|#|--).*|/\\*(?s:.*?)\\*/)|(?m:^)\\h*;.*");
-
-    /** A field's name is shorter than any key. */
-    private static final Pattern FIELD_START = Pattern.compile("(?=\"[^\"\\s]{0,31}+\"\\s*:)");
-
-    /** A key next to such a character, as in {@code "#key"}, is part of another value. */
-    private static final String VALUE_CHARACTER = "[!-~&&[^\"',:\\[\\]}]]";
+    /** A comment, or a string or word whose quotes may be missing, with the {@code assignment} that may make it a field's name. */
+    private static final Pattern TOKEN = Pattern.compile(
+            "%1$s|(?<value>\"[^\"\\n]*+\"(?!%2$s)|[\"']?%2$s[\"']?)(?<assignment>\\s*+(?::|[;=,]?\\s*+\\[))?"
+                    .formatted(COMMENT, WORD));
 
     /** What a template renders for an unset variable. Nobody chose to delete a key. */
     private static final Pattern BLANK_API_KEYS = Pattern.compile("\"api_keys\"\\s*:\\s*\\[(?:\\s*\"\"\\s*,?)++\\s*]");
@@ -41,15 +44,23 @@ final class KeyRevocations {
         if (!isEdit || BLANK_API_KEYS.matcher(invalidText).find()) {
             return Optional.empty();
         }
+        Map<String, Set<String>> keysByField = findKeysByField(keys, text);
+        Set<String> writableKeys = new HashSet<>();
+        keysByField.forEach((field, fieldKeys) -> {
+            // The field is required, so its absence is a misspelling.
+            if (keysByField.containsKey("api_keys") ? field.equals("api_keys") : !field.contains("read_only")) {
+                writableKeys.addAll(fieldKeys);
+            }
+        });
+        Set<String> readableKeys = new HashSet<>(writableKeys);
+        readableKeys.addAll(keysByField.getOrDefault("read_only_api_keys", Set.of()));
         Map<String, String> deletedKeys = new LinkedHashMap<>();
-        String activeText = STRING_OR_COMMENT.matcher(invalidText).replaceAll("$1");
-        if (!isTruncated(text, "api_keys")) {
-            String writableText = READ_ONLY_LIST.matcher(activeText).replaceAll("");
-            addMissingKeys(deletedKeys, "api_keys", keys.apiKeys(), writableText);
-        }
-        if (!isTruncated(text, "read_only_api_keys")) {
-            addMissingKeys(deletedKeys, "read_only_api_keys", keys.readOnlyApiKeys(), activeText);
-        }
+        keys.getApiKeysByPosition().forEach((position, key) -> {
+            String field = position.substring(0, position.indexOf('['));
+            if (!(field.equals("api_keys") ? writableKeys : readableKeys).contains(key) && !isTruncated(text, field)) {
+                deletedKeys.put(position, key);
+            }
+        });
         return Optional.of(deletedKeys);
     }
 
@@ -59,24 +70,30 @@ final class KeyRevocations {
         return !text.contains("}") && (listStart < 0 || text.indexOf(']', listStart) < 0);
     }
 
-    /** Returns the lists of API keys in {@code text}, or all of it if {@code field} is absent and so may be misspelled. */
-    private static String selectKeyLists(String text, String field) {
-        return text.contains('"' + field + '"')
-                ? FIELD_START
-                        .splitAsStream(text)
-                        .filter(part -> part.contains('"' + field + '"') || part.contains("\"api_keys\""))
-                        .collect(Collectors.joining())
-                : text;
-    }
-
-    private static void addMissingKeys(Map<String, String> result, String field, List<String> keys, String text) {
-        String lists = decodeEscapes(selectKeyLists(text, field));
-        for (int index = 0; index < keys.size(); index++) {
-            String wholeKey = "(?<!%1$s|[#/] )%2$s(?!%1$s)".formatted(VALUE_CHARACTER, Pattern.quote(keys.get(index)));
-            if (!Pattern.compile(wholeKey).matcher(lists).find()) {
-                result.put(field + "[" + index + "]", keys.get(index));
+    /** Returns each field of {@code text} with the API keys of {@code keys} among its values. */
+    private static Map<String, Set<String>> findKeysByField(KeyFile keys, String text) {
+        // A key may contain any punctuation, so each is replaced with a word, longest first.
+        List<String> apiKeys = new ArrayList<>(keys.getApiKeysByPosition().values());
+        apiKeys.sort(Comparator.comparingInt(String::length).reversed());
+        Map<String, String> keysByPlaceholder = new HashMap<>();
+        String maskedText = text;
+        for (String key : apiKeys) {
+            String placeholder = "<key-" + keysByPlaceholder.size() + "-in-force>";
+            keysByPlaceholder.put(placeholder, key);
+            maskedText = maskedText.replace(key, placeholder);
+        }
+        Map<String, Set<String>> keysByField = new HashMap<>();
+        Set<String> fieldKeys = new HashSet<>();
+        for (Matcher token = TOKEN.matcher(maskedText); token.find(); ) {
+            String value = Objects.toString(token.group("value"), "").replaceAll("[\"'\\s]", "");
+            String key = keysByPlaceholder.get(value);
+            if (key != null) {
+                fieldKeys.add(key);
+            } else if (token.group("assignment") != null) {
+                fieldKeys = keysByField.computeIfAbsent(value, _ -> new HashSet<>());
             }
         }
+        return keysByField;
     }
 
     /** A JSON parser would stop at the error. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.signing.Certificate;
 import io.fairbuzz.protocol.signing.PublicSigningKey;
 import io.fairbuzz.protocol.signing.SignedCertificate;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AutoClose;
@@ -225,7 +227,7 @@ class ClientSecurityTest {
             assertThat(security.createReport().problems())
                     .singleElement()
                     .asString()
-                    .contains("api_keys[0]");
+                    .endsWith("in force: [read_only_api_keys[0]]. Refused: [api_keys[0]].");
         }
     }
 
@@ -257,7 +259,13 @@ class ClientSecurityTest {
                 "'api_keys': ['#OLD', 'KEPT',]",
                 "'api_keys': ['# OLD', 'KEPT',]",
                 "'api_keys': [\n  ; 'OLD',\n'KEPT']",
-                "'api_keys': ['new'; 'KEPT']",
+                "'api_keys': ['KEPT' ; 'OLD'\n]",
+                "'api_keys': ['KEPT',;'OLD'\n]",
+                "'api_keys': ['KEPT, # 'OLD'\n]",
+                "'api_keys': ['KEPT', 'new, // 'OLD'\n]",
+                "'api_keys': ['KEPT', /* 'OLD'\n]",
+                "'api_keys': ['#new', 'KEPT',]",
+                "'api_key': ['KEPT'], '_comment': 'was OLD'",
                 "'api_keys' ; ['KEPT']",
                 "'api_keys': ['KEPT': 'new']",
                 "'api_keys': [KEPT']",
@@ -275,6 +283,33 @@ class ClientSecurityTest {
         }
         assertThat(security.hasReloadFailure()).isTrue();
         assertThat(List.of(oldKey, keptKey)).map(security::getAccess).containsExactly(Access.PUBLIC, Access.WRITE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " ", "\n"})
+    void missingQuoteRevokesNoKey(String whitespace) {
+        KeyFile previous = new KeyFile(
+                1,
+                List.of("a".repeat(32), "b,#]".repeat(8), "//c+".repeat(8)),
+                keys.readOnlyApiKeys(),
+                keys.tokenKeys(),
+                List.of(),
+                keys.stampKey(),
+                null);
+        String text = HostJson.MAPPER.valueToTree(previous).toString().replace(",\"", "," + whitespace + '"');
+        for (int index = text.indexOf('"'); index >= 0; index = text.indexOf('"', index + 1)) {
+            String invalidText = text.substring(0, index) + text.substring(index + 1);
+            assertThat(KeyRevocations.findDeletedKeys(previous, invalidText))
+                    .as(invalidText)
+                    .contains(Map.of());
+        }
+    }
+
+    @Test
+    void revokesTheKeysOfARenamedReadOnlyList() throws IOException {
+        reloadKeys(Files.readString(keysFile).replace("read_only_api_keys", "_read_only_api_keys"));
+        assertThat(security.getAccess(keys.readOnlyApiKeys().getFirst())).isEqualTo(Access.PUBLIC);
+        assertThat(security.getAccess(keys.apiKeys().getFirst())).isEqualTo(Access.WRITE);
     }
 
     @Test
