@@ -1107,7 +1107,7 @@ components:
         title: {type: string}
         status: {type: integer}
         detail: {type: string}
-        resume_cursor: {type: string, description: "With not_in_backup for a feed cursor: the cursor that the events since the restore or recovery follow."}
+        resume_cursor: {type: string, description: "With not_in_backup for a feed cursor: the cursor that the reader's unread events follow."}
         code:
           description: >-
             Match on this, not on detail. The status is 400 for invalid_*, 401 for unauthorized, 403 for read_only_key,

@@ -42,8 +42,8 @@ final class ApiException extends RuntimeException {
         return this;
     }
 
-    ApiException withResumeCursor(long cursor) {
-        resumeCursor = Long.toString(cursor);
+    ApiException withResumeCursor(String cursor) {
+        resumeCursor = cursor;
         return this;
     }
 

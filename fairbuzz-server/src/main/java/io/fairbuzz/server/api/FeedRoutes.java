@@ -1,11 +1,14 @@
 package io.fairbuzz.server.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedEvent;
@@ -27,10 +30,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** The feed, as rulings alone or as all events. A partition is a shard, and a cursor is the last position that was read. */
+/** The feed, as rulings alone or as all events. A partition is a shard. */
 final class FeedRoutes {
-
-    private static final long MAX_CURSOR = 1L << 53;
+    @FunctionalInterface
+    private interface Partition {
+        /** Returns a {@link HostReply.FeedPage} or a {@link HostReply.CursorNotInBackup}. */
+        CompletableFuture<HostReply> readPage(HostRequest.GetFeed read);
+    }
 
     private final ShardCalls shards;
     private final ClusterView cluster;
@@ -64,14 +70,59 @@ final class FeedRoutes {
 
     private CompletableFuture<FullHttpResponse> readPartition(ApiRequest request, boolean rulingsOnly) {
         String id = request.getPathParameter("id");
+        FeedCursor cursor = FeedCursor.parseCursor(requireNonNullElse(request.findQueryParameter("after"), "0"));
         HostRequest.GetFeed read = new HostRequest.GetFeed(
-                request.getQueryInteger("after", 0, 0, MAX_CURSOR),
+                cursor.position(),
                 request.getPageLimit(HostLimits.DEFAULT_FEED_PAGE_SIZE),
                 request.getWaitMs(),
                 rulingsOnly);
         int shard = request.parseShardId("id");
-        return (isLostPartition(shard) ? readLostPartition(shard, read) : shards.callFeed(id, shard, read))
-                .thenApplyAsync(reply -> createPageResponse((HostReply.FeedPage) reply, rulingsOnly), workers);
+        boolean isLost = isLostPartition(shard);
+        Partition partition = isLost ? FeedRoutes::readLostPartition : query -> shards.callFeed(id, shard, query);
+        CompletableFuture<HostReply> reply = cursor.equals(FeedCursor.ofPosition(cursor.position()))
+                ? partition.readPage(read)
+                : findLastReadPosition(partition, cursor.ranges())
+                        .thenCompose(position -> position == cursor.position()
+                                ? partition.readPage(read)
+                                : completedFuture(new HostReply.CursorNotInBackup(position)));
+        return reply.thenApplyAsync(
+                page -> {
+                    if (page instanceof HostReply.CursorNotInBackup(long resumePosition)) {
+                        throw new ApiException(ErrorCode.NOT_IN_BACKUP, describeLoss(shard, isLost))
+                                .withResumeCursor(formatCursor(cursor.withPosition(resumePosition)));
+                    }
+                    return createPageResponse(cursor, (HostReply.FeedPage) page, rulingsOnly);
+                },
+                workers);
+    }
+
+    /** Returns the last position of the partition's present history that lies in {@code ranges}. */
+    private static CompletableFuture<Long> findLastReadPosition(Partition partition, List<FeedCursor.Range> ranges) {
+        FeedCursor.Range range = ranges.getLast();
+        return partition
+                .readPage(new HostRequest.GetFeed(range.last(), 1, 0, false))
+                .thenCompose(reply -> {
+                    long position = reply instanceof HostReply.CursorNotInBackup(long resumePosition)
+                            ? resumePosition
+                            : range.last();
+                    return position >= range.first()
+                            ? completedFuture(position)
+                            : findLastReadPosition(partition, ranges.subList(0, ranges.size() - 1));
+                });
+    }
+
+    private static String describeLoss(int shard, boolean isLostPartition) {
+        return isLostPartition
+                ? "the restored backup does not hold feed id=" + shard
+                        + ", which may have been created after the backup"
+                : "a restore or a recovery has lost the events of feed id=" + shard + " up to this cursor";
+    }
+
+    /** An older node, which may get the next request, reads only a position. */
+    private String formatCursor(FeedCursor cursor) {
+        return cluster.getProtocolVersion() >= NodeProtocol.VERSION_4
+                ? cursor.formatCursor()
+                : Long.toString(cursor.position());
     }
 
     /** Returns whether {@code shard} predates a restore, but is not in its backup. The first shard map has every restored shard. */
@@ -83,13 +134,9 @@ final class FeedRoutes {
     }
 
     /** No event follows the resume cursor, which no event ever had as its position. */
-    private static CompletableFuture<HostReply> readLostPartition(int shard, HostRequest.GetFeed read) {
+    private static CompletableFuture<HostReply> readLostPartition(HostRequest.GetFeed read) {
         if (read.after() != FeedGap.MIN_RESUME_POSITION) {
-            throw new ApiException(
-                            ErrorCode.NOT_IN_BACKUP,
-                            "the restored backup does not hold feed id=" + shard
-                                    + ", which may have been created after the backup")
-                    .withResumeCursor(FeedGap.MIN_RESUME_POSITION);
+            return completedFuture(new HostReply.CursorNotInBackup(FeedGap.MIN_RESUME_POSITION));
         }
         return new CompletableFuture<HostReply>()
                 .completeOnTimeout(
@@ -98,9 +145,13 @@ final class FeedRoutes {
                         TimeUnit.MILLISECONDS);
     }
 
-    private static FullHttpResponse createPageResponse(HostReply.FeedPage page, boolean rulingsOnly) {
+    private FullHttpResponse createPageResponse(FeedCursor previous, HostReply.FeedPage page, boolean rulingsOnly) {
         Stream<ListedEvent> events = page.events().stream();
-        String cursor = Long.toString(page.cursor());
+        FeedCursor next = previous;
+        for (ListedEvent event : page.events()) {
+            next = next.advanceTo(event.position());
+        }
+        String cursor = formatCursor(next.advanceTo(page.cursor()));
         return Responses.createJson(
                 HttpResponseStatus.OK,
                 rulingsOnly

@@ -189,12 +189,6 @@ final class ShardCalls {
             if (reply instanceof HostReply.Failure(HostReply.Reason reason)) {
                 throw createError(reason, subject);
             }
-            if (reply instanceof HostReply.CursorNotInBackup(long resumeCursor)) {
-                throw new ApiException(
-                                ErrorCode.NOT_IN_BACKUP,
-                                "a restore or a recovery has lost the events of " + subject + " up to this cursor")
-                        .withResumeCursor(resumeCursor);
-            }
             return reply;
         });
     }
