@@ -55,6 +55,9 @@ public record AnswerTiming(
         } else if (age.inherited()) {
             // The earlier primary may have sent the prompt to a second connection first.
             wallMicros = Math.max(wallMicros, minAgeMicros);
+            if (ReactionBounds.exceedsRoundTrip(reactionMicros, wallMicros)) {
+                wallMicros = maxAgeMicros;
+            }
         }
         long minMicros = resumed ? Math.max(minRoundTripMicros, minAgeMicros) : minRoundTripMicros;
         boolean hasPromptDelay = context.protocolVersion() >= NodeProtocol.VERSION_3;

@@ -1,6 +1,7 @@
 package io.fairbuzz.core.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
@@ -151,6 +152,25 @@ class AgeExchangeTest {
         assertThat(((GatewayPacket.AgeReport) restarted.sentPackets.remove()).ages())
                 .isEqualTo(expectedReported ? List.of(expected) : List.of());
         assertThat(restarted.ages.countBoundedAges()).isZero();
+    }
+
+    /** Expected to fail, as simulation seed 92018309 does: a snapshot holds no clock reading. */
+    @Test
+    void replicaThatGotTheOpeningOnlyInASnapshotReportsItsAge() {
+        ShardReplica replica = new ShardReplica(restarted, new ShardState(new Archive(new MemoryStore())), false);
+        replica.receivePacket(
+                "other",
+                0,
+                new GatewayPacket.AgeReport(
+                        2, restarted.readClock(), new GatewayPacket.ClockReading(1, survivor.readClock()), List.of()));
+
+        replica.createSuccessor(survivor.state).receivePacket("other", 0, new GatewayPacket.AgeQuery(3, 0));
+
+        var report = (GatewayPacket.AgeReport) restarted.sentPackets.remove();
+        assertThatThrownBy(
+                        () -> assertThat(report.ages()).hasSize(1),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test

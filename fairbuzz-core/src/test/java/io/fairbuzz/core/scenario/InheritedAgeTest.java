@@ -123,6 +123,25 @@ class InheritedAgeTest {
         assertThat(judged.evidence().maxRoundTripMicros() / 1000).isBetween(expectedMillis, expectedMillis + 5);
     }
 
+    @Test
+    void timeFromAForgottenConnectionIsAcceptedByAPrimaryThatHadLagged() {
+        shard.protocolVersion = 3; // No gateway reports the age.
+        shard.followerLagMillis = 700;
+        shard.gatewayA.promptsHeld = true;
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(800);
+        shard.followerLagMillis = 0;
+        shard.gatewayA.promptsHeld = false;
+        shard.advanceMillis(100);
+        shard.failOver();
+        shard.advanceMillis(400);
+        // The player had the prompt 100 ms after the opening, on a connection that only the earlier primary knew.
+        original.sendAnswer(1200);
+        shard.advanceMillis(50);
+
+        assertThat(original.frames).contains("receipt 1200");
+    }
+
     /** Returns 4,300 ms after the opening, of which the new primary heard 3,000 ms late. */
     private void electLaggingReplica() {
         shard.followerLagMillis = 3000;
