@@ -10,5 +10,13 @@
 - **Test:** `AgeExchangeTest.laggingReplicaPassesOnAReportedAge`, `InheritedAgeTest.ageSurvivesASnapshotInstallation`.
 - **Cost:** One map entry for each such question.
 
-Stress seed 83030395 had the same symptom, after two of three replicas restarted within 0.5 s of the opening. It ran on an
-uncommitted tree, so it cannot be replayed, and the common cause is an inference.
+## Still open
+
+In seed 92018309, one of 30,000 with only restarts and slow disks or networks, two replicas failed within 0.1 s of the opening's commit. The
+third had not heard of it. One of the two came back with the opening inside its snapshot, and the other with an empty disk, so no
+log held its clock readings. The answer counted, flagged `unverified_round_trip`.
+
+Keeping reported ages cannot help, because none was sent. A fix needs a reading in each stored question, and a message that asks a lagging
+replica to convert it. That change of the stored format was not attempted. `AgeExchangeTest` has the expected failure.
+
+Stress seed 83030395 had the same symptom after two restarts within 0.5 s of the opening, which fits either cause.

@@ -97,7 +97,23 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
   documented. The check took a delayed prompt for proof of a working path, so the change for 34054376 was too narrow.
   It now covers prompts and cutoff frames, which fixes 27054296; 26018944 was not replayed.
 - 501881 passes on 59 commits of its period, and its original failure is not recorded.
-- Stress seed 83030395, on an uncommitted tree, had `unverified_round_trip` after two of three replicas restarted within 0.5 s of the
-  opening. Why the third had no bound was not traced; it may have got the opening in a snapshot.
-- Of 100,000 seeds from 72000000 on cd65717a, two fail, and neither is diagnosed. 72060828 has `unverified_round_trip` after one
-  emptied disk. In 72082382, a player who never got a question's prompt did not get its ruling either.
+- Stress seed 83030395 ran on an uncommitted tree, and cannot be replayed. [Two causes of its symptom](discarded-age-report.md) are known.
+
+## Later ranges
+
+| First seed | Seeds | Code | Variant | Failed |
+|---|---|---|---|---|
+| 72,000,000 | 100,000 | cd65717a | None | 72060828 ([a discarded age](discarded-age-report.md)), 72082382 |
+| 90,000,000 | 35,000, stopped | c88d0081 | One room of up to 4; faults at most 8 s apart | 0 |
+| 91,000,000 | 20,000 | c88d0081 | Rooms of up to 7; faults at most 3 s apart | 91009207 |
+| 92,000,000 | 30,000 | c88d0081 | One room; only restarts, slow disks and a slow network | 92018309 ([open](discarded-age-report.md#still-open)) |
+| 93,000,000 | 25,000 | About 07847ef5 | Rooms of up to 7; faults at most 3 s apart | 0 |
+
+72082382 was an error of the check. A paused gateway wrote one ruling and paused again, and the player left before it wrote the next.
+The check took the first frame for proof of a working path. It now treats it like a delayed prompt; with only that change, the seed passes.
+
+In 91009207, all three replicas were cut off from clients. A fourth node heard one player, so the wait ran out for another, who knew only the
+replicas' endpoints.
+
+No stuck clock caused a `time_limit` ruling in the 242 that were examined, from the three ranges on c88d0081. Each question was open during one injected
+proxy stall of at least 50 s, and was ruled at most 11 s after the last fault. `P5_TIME_LIMIT_HAS_A_CAUSE` now requires such a cause.
