@@ -36,6 +36,7 @@ final class ArchiveKeys {
     private static final byte RESTORE_PROGRESS = (byte) 200;
     private static final byte ROSTER_MIGRATION = (byte) 201;
     private static final byte PENDING_COMPACTION = (byte) 202;
+    private static final byte EVICTION = (byte) 205;
     private static final byte ROSTER_MERGE = (byte) 210;
     private static final byte RESET_EPOCH = (byte) 220;
     private static final byte WRITE_OUTCOME = (byte) 230;
@@ -44,7 +45,18 @@ final class ArchiveKeys {
 
     /** The prefixes of a room's data. The room ID follows each of them. */
     private static final List<Byte> ROOM_DATA = List.of(
-            ROOM, HEADER, LATE_ANSWER, RESULTS, INDEX, DEPARTURE, QUESTION_BODY, JUDGEMENT, PLAYER, LATE_WINNER, MEDIA);
+            ROOM,
+            HEADER,
+            LATE_ANSWER,
+            RESULTS,
+            INDEX,
+            DEPARTURE,
+            QUESTION_BODY,
+            JUDGEMENT,
+            PLAYER,
+            LATE_WINNER,
+            MEDIA,
+            EVICTION);
 
     /** The prefixes whose room ID is followed by a question number. */
     private static final List<Byte> QUESTION_DATA =
@@ -80,6 +92,14 @@ final class ArchiveKeys {
 
     static byte[] createDepartureKey(String roomId, String playerId) {
         return startRoomKey(DEPARTURE, roomId).writeString(playerId).toByteArray();
+    }
+
+    static byte[] createEvictionCountKey(String roomId) {
+        return startRoomKey(EVICTION, roomId).toByteArray();
+    }
+
+    static byte[] createEvictionKey(String roomId, String playerId) {
+        return startRoomKey(EVICTION, roomId).writeString(playerId).toByteArray();
     }
 
     static byte[] createFeedKey(long position) {

@@ -1,6 +1,10 @@
 package io.fairbuzz.core.archive;
 
+import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.model.DisconnectReason;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The players that each room knows, with or without a seat. One thread writes, and any may read. */
@@ -52,6 +56,30 @@ public final class RosterStore {
         }
         removePlayer(roomId, playerId);
         store.delete(ArchiveKeys.createDepartureKey(roomId, playerId));
+        store.delete(ArchiveKeys.createEvictionKey(roomId, playerId));
+    }
+
+    /** Numbers the removal or ban of a player or spectator within the room. */
+    public void addEviction(String roomId, String playerId, boolean banned) {
+        BinaryWriter writer = new BinaryWriter().writeNumber(readEvictionCount(roomId) + 1);
+        store.put(ArchiveKeys.createEvictionCountKey(roomId), writer.toByteArray());
+        store.put(
+                ArchiveKeys.createEvictionKey(roomId, playerId),
+                writer.writeBoolean(banned).toByteArray());
+    }
+
+    public long readEvictionCount(String roomId) {
+        return Objects.requireNonNullElse(
+                store.findValue(ArchiveKeys.createEvictionCountKey(roomId), BinaryReader::readLong), 0L);
+    }
+
+    /** Returns the reason of the member's last eviction if that followed the room's first {@code evictionCount}, or null. */
+    public @Nullable DisconnectReason findEvictionAfter(String roomId, String playerId, long evictionCount) {
+        BinaryReader reader = store.findValue(ArchiveKeys.createEvictionKey(roomId, playerId), value -> value);
+        if (reader == null || reader.readLong() <= evictionCount) {
+            return null;
+        }
+        return reader.readBoolean() ? DisconnectReason.BANNED : DisconnectReason.REMOVED;
     }
 
     /** Returns whether the player has had a seat since their last removal or erasure. */

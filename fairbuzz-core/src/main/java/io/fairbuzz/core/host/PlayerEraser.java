@@ -167,7 +167,9 @@ final class PlayerEraser {
 
     private void proposeStep() {
         HostRequest.ErasePlayer request = queue.element();
-        primary.commitRecord(new LogRecord.ContinuePlayerErasure(request.roomId(), request.playerId()), continues -> {
+        LogRecord step = new LogRecord.ContinuePlayerErasure(
+                request.roomId(), request.playerId(), primary.getProtocolVersion() >= NodeProtocol.VERSION_4);
+        primary.commitRecord(step, continues -> {
             queue.remove();
             if (continues) {
                 queue.add(request);

@@ -219,7 +219,7 @@ public final class RoomCommands {
     private void setBan(HostRequest.SetBan ban, @Nullable String writeId, Consumer<HostReply> reply) {
         Runnable releaseSeat = () -> {
             if (ban.reason() != null) {
-                primary.removePlayer(ban.roomId(), ban.playerId(), true);
+                evictMember(ban.roomId(), ban.playerId(), true);
             }
         };
         updateRoster(
@@ -240,15 +240,24 @@ public final class RoomCommands {
                         && close.roomId().equals(roomId));
     }
 
+    /** A welcome awaits the commit of all earlier records, so exactly the later joins know of this eviction. */
+    private void evictMember(String roomId, String playerId, boolean banned) {
+        primary.removePlayer(roomId, playerId, banned);
+        LogRecord mark = new LogRecord.MarkEviction(roomId, playerId, banned);
+        if (primary.getProtocolVersion() >= mark.getProtocolVersion()) {
+            commitRoomRecord(roomId, mark, _ -> {});
+        }
+    }
+
     private void releaseSeatIfBanned(String roomId, String playerId) {
         if (archive.getRoster().isBanned(roomId, playerId)) {
-            primary.removePlayer(roomId, playerId, true);
+            evictMember(roomId, playerId, true);
         }
     }
 
     /** Proposes the release of the seat with the removal, so that no join comes between them, unless a close may refuse it. */
     private void removePlayer(HostRequest.RemovePlayer remove, @Nullable String writeId, Consumer<HostReply> reply) {
-        Runnable releaseSeat = () -> primary.removePlayer(remove.roomId(), remove.playerId(), false);
+        Runnable releaseSeat = () -> evictMember(remove.roomId(), remove.playerId(), false);
         boolean mayBeRefused = mayBeClosed(remove.roomId());
         if (!mayBeRefused) {
             releaseSeat.run();

@@ -156,6 +156,10 @@ public final class LateWinners {
         if (winner == null || reactionMicros != winner.reactionMicros()) {
             return winner == null || reactionMicros < winner.reactionMicros();
         }
+        // An erased answer has no tie hash.
+        if (winner.playerId().isEmpty()) {
+            return true;
+        }
         byte[] winnerHash = RankingBuilder.computeTieHash(roomId, question, winner.playerId());
         return Arrays.compareUnsigned(RankingBuilder.computeTieHash(roomId, question, playerId), winnerHash) < 0;
     }

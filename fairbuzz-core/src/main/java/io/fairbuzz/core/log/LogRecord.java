@@ -273,6 +273,19 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** The primary has closed the member's connections. Lets a later primary close those that a gateway still replays. */
+    record MarkEviction(String roomId, String playerId, boolean banned) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(64).writeString(roomId).writeString(playerId).writeBoolean(banned);
+        }
+    }
+
     /** Disqualifies {@code playerId}, or voids the question if that is null. */
     record Judge(String roomId, int question, @Nullable String playerId, String reason) implements LogRecord {
         @Override
@@ -400,16 +413,19 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
-    /** Erases the player from a bounded number of questions. Takes effect if another step can follow at once. */
-    record ContinuePlayerErasure(String roomId, String playerId) implements LogRecord {
+    /**
+     * Erases the player from a bounded number of questions. Takes effect if another step can follow at once. With
+     * {@code keepsReactionTimes}, an incomplete ruling keeps the anonymous reaction time that a late answer must beat.
+     */
+    record ContinuePlayerErasure(String roomId, String playerId, boolean keepsReactionTimes) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_3;
+            return keepsReactionTimes ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_3;
         }
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(61).writeString(roomId).writeString(playerId);
+            writer.writeByte(keepsReactionTimes ? 63 : 61).writeString(roomId).writeString(playerId);
         }
     }
 
@@ -516,8 +532,10 @@ public sealed interface LogRecord extends Encodable {
             case 51 -> new MigrateRoster(reader.readList(StoredValue::read));
             case 80 -> new MergeRoster(RosterPage.read(reader));
             case 60 -> new StartPlayerErasure(reader.readString(), reader.readString());
-            case 61 -> new ContinuePlayerErasure(reader.readString(), reader.readString());
+            case 61 -> new ContinuePlayerErasure(reader.readString(), reader.readString(), false);
+            case 63 -> new ContinuePlayerErasure(reader.readString(), reader.readString(), true);
             case 62 -> new RestartPlayerErasure(reader.readString(), reader.readString());
+            case 64 -> new MarkEviction(reader.readString(), reader.readString(), reader.readBoolean());
             case 70 -> new AnnounceMedia(reader.readString(), reader.readList(BinaryReader::readString));
             case 71 -> new IdentifiedWrite(reader.readHex(), read(reader));
             case 72 -> new RefuseWrite(reader.readHex(), reader.readString());

@@ -65,7 +65,9 @@ final class PlayerErasures {
     }
 
     /** Returns false if the erasure has finished, or awaits the ruling of the open question. {@code room} is null if it is deleted. */
-    boolean continueErasure(@Nullable Room room, String roomId, String playerId) {
+    boolean continueErasure(@Nullable Room room, LogRecord.ContinuePlayerErasure step) {
+        String roomId = step.roomId();
+        String playerId = step.playerId();
         PlayerErasure erasure = erasures.findErasure(roomId, playerId);
         if (erasure != null && room != null) {
             Question open = room.getOpenQuestion();
@@ -75,7 +77,7 @@ final class PlayerErasures {
                     : lastQuestion;
             int question = erasure.nextQuestion();
             for (int cost = 0; cost < STEP_COST && question <= lastErasable; question++) {
-                cost += eraseFromQuestion(room, question, playerId);
+                cost += eraseFromQuestion(room, question, step);
             }
             if (question <= lastQuestion) {
                 erasures.putErasure(new PlayerErasure(roomId, playerId, question, lastQuestion));
@@ -88,7 +90,8 @@ final class PlayerErasures {
     }
 
     /** Returns the cost of the work. */
-    private int eraseFromQuestion(Room room, int question, String playerId) {
+    private int eraseFromQuestion(Room room, int question, LogRecord.ContinuePlayerErasure step) {
+        String playerId = step.playerId();
         List<StoredJudgement> judgements = archive.listJudgements(room.getId(), question);
         StoredJudgement disqualification = Judgements.findJudgement(judgements, playerId);
         if (disqualification != null) {
@@ -106,12 +109,15 @@ final class PlayerErasures {
         if (header != null) {
             boolean canWin =
                     !room.isClosed() && disqualification == null && Judgements.findJudgement(judgements, null) == null;
-            archive.updateResult(
-                    header,
-                    playerId,
-                    (position, result) -> result.rank() > 0 || (canWin && isPossibleSuccessor(header, result))
-                            ? eraseEvidence(header, position, result, StoredJudgement.collectDisqualified(judgements))
-                            : PlayerResult.ERASED);
+            archive.updateResult(header, playerId, (position, result) -> {
+                boolean qualifies = canWin && isAcceptedAndNotIncorrect(result);
+                if (result.rank() > 0 || (qualifies && hasUnrankedSuccessors(header))) {
+                    return eraseEvidence(header, position, result, StoredJudgement.collectDisqualified(judgements));
+                }
+                return qualifies && header.incomplete() && step.keepsReactionTimes()
+                        ? result.toAnonymousReaction()
+                        : PlayerResult.ERASED;
+            });
             eraseLateAnswer(room.getId(), question, playerId, disqualification != null);
         }
         // Only some replicas have the body of a ruling of release 0.1.0.
@@ -159,13 +165,13 @@ final class PlayerErasures {
         }
     }
 
-    /** Returns whether disqualifications can make the unranked {@code result} the winner. */
-    private static boolean isPossibleSuccessor(RulingHeader header, PlayerResult result) {
-        return header.evidence().hasCollectionLimit()
-                && !header.incomplete()
-                && result.judged() != null
-                && result.judged().refusal() == null
-                && !Boolean.FALSE.equals(result.correct());
+    /** Returns whether disqualifications can make an unranked answer the winner. */
+    private static boolean hasUnrankedSuccessors(RulingHeader header) {
+        return header.evidence().hasCollectionLimit() && !header.incomplete();
+    }
+
+    private static boolean isAcceptedAndNotIncorrect(PlayerResult result) {
+        return result.judged() != null && result.judged().refusal() == null && !Boolean.FALSE.equals(result.correct());
     }
 
     /** Replaces the measurements with the verdict that they would give a winner now. Later disqualifications only widen the margin. */

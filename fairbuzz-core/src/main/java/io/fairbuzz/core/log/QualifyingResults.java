@@ -13,7 +13,7 @@ final class QualifyingResults {
 
     private QualifyingResults() {}
 
-    /** An unranked accepted answer continues the ranks, if the ruling has a collection limit or is incomplete. */
+    /** An unranked accepted answer continues the ranks, if the ruling has a collection limit or is incomplete. Only the latter has anonymous ones. */
     static @Nullable PlayerResult findQualifyingResult(
             Archive archive, RulingHeader header, int afterRank, Set<String> disqualified) {
         int maxRank = header.evidence().hasCollectionLimit() || header.incomplete()
@@ -23,7 +23,7 @@ final class QualifyingResults {
             for (PlayerResult result : archive.readResults(
                     header, rank, Math.min(maxRank - rank, SCAN_ENTRY_COUNT - rank % SCAN_ENTRY_COUNT))) {
                 rank++;
-                if (result.isErased()) {
+                if (result.equals(PlayerResult.ERASED)) {
                     continue;
                 }
                 JudgedAnswer judged = result.judged();

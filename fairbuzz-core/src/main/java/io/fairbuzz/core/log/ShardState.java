@@ -147,6 +147,9 @@ public final class ShardState {
                 updateRoster(ban.roomId(), roster -> roster.setBan(ban.roomId(), ban.playerId(), ban.reason()));
             case LogRecord.RemovePlayer remove ->
                 updateRoster(remove.roomId(), roster -> roster.removePlayer(remove.roomId(), remove.playerId()));
+            case LogRecord.MarkEviction mark ->
+                updateRoster(
+                        mark.roomId(), roster -> roster.addEviction(mark.roomId(), mark.playerId(), mark.banned()));
             case LogRecord.Judge judge ->
                 updateRoom(judge.roomId(), room -> !room.isClosed() && judgements.addJudgement(room, judge));
             case LogRecord.AnnounceMedia media -> updateRoom(media.roomId(), room -> announceMedia(room, media.urls()));
@@ -157,8 +160,7 @@ public final class ShardState {
                 erasures.startErasure(findRoom(start.roomId()), start.playerId());
             case LogRecord.RestartPlayerErasure restart ->
                 erasures.restartErasure(restart.roomId(), restart.playerId());
-            case LogRecord.ContinuePlayerErasure step ->
-                erasures.continueErasure(findRoom(step.roomId()), step.roomId(), step.playerId());
+            case LogRecord.ContinuePlayerErasure step -> erasures.continueErasure(findRoom(step.roomId()), step);
             case LogRecord.AdvanceRetentionClock _ -> {
                 lifecycle.advanceClock();
                 yield true;

@@ -23,6 +23,13 @@ public record PlayerResult(
         return playerId.isEmpty();
     }
 
+    /** Returns an erased result that keeps only the reaction time of this accepted answer. */
+    public PlayerResult toAnonymousReaction() {
+        Answer answer = new Answer(requireNonNull(judged).answer().reactionMicros(), null);
+        return ERASED.withRank(
+                0, new JudgedAnswer(answer, null, judged.evidence().eraseMeasurements(false, false)));
+    }
+
     public PlayerOutcome toOutcome() {
         return judged == null
                 ? PlayerOutcome.createUnanswered(eligible, passed)

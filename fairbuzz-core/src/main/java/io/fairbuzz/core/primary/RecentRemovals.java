@@ -8,7 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** This primary's removals and bans, which it also applies to the connections that a gateway replays after them. */
+/**
+ * This primary's removals and bans, which it also applies to the connections that a gateway replays after them. Unlike the stored
+ * evictions, they include uncommitted ones, erasures, and those before protocol version 4.
+ */
 final class RecentRemovals {
     /** Counts removals and their later joins. Beyond it, the oldest removals are forgotten. */
     private static final int MAX_ENTRY_COUNT = 4_096;

@@ -42,7 +42,7 @@ final class RoomTable {
                         new Roster(committed, environment, pipeline, clock, timers, monitor),
                         new ClosedQuestions(committed, state, pipeline, environment),
                         new RulingReplay(roomId, state),
-                        state.getArchive().getRooms(),
+                        state.getArchive(),
                         pipeline,
                         environment,
                         clock,

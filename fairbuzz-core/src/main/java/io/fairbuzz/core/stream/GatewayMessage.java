@@ -20,6 +20,7 @@ public sealed interface GatewayMessage extends Encodable {
      * @param lastRuling the last question whose ruling the connection has received, or 0
      * @param connectionAgeMicros the time since the WebSocket handshake, or {@link Durations#UNKNOWN}
      * @param openedEarliest a lower bound on the primary's clock at that handshake, or {@link RemoteReading#NONE}
+     * @param evictionCount that of the connection's last {@link PrimaryMessage.Welcome}, or 0
      */
     record Join(
             int handle,
@@ -29,10 +30,11 @@ public sealed interface GatewayMessage extends Encodable {
             int lastRuling,
             long tokenLifetimeMicros,
             long connectionAgeMicros,
-            long openedEarliest)
+            long openedEarliest,
+            long evictionCount)
             implements GatewayMessage {
-        /** The last two parameters are unknown before protocol version 3. */
-        static Join read(BinaryReader reader, long connectionAgeMicros, long openedEarliest) {
+        /** The two times are unknown before protocol version 3. */
+        static Join read(BinaryReader reader, long connectionAgeMicros, long openedEarliest, long evictionCount) {
             return new Join(
                     reader.readInt(),
                     SessionIdentity.read(reader),
@@ -41,12 +43,18 @@ public sealed interface GatewayMessage extends Encodable {
                     reader.readInt(),
                     reader.readLong(),
                     connectionAgeMicros,
-                    openedEarliest);
+                    openedEarliest,
+                    evictionCount);
         }
 
         @Override
         public void write(BinaryWriter writer) {
-            if (connectionAgeMicros == Durations.UNKNOWN) {
+            if (evictionCount > 0) {
+                writer.writeByte(26)
+                        .writeNumber(connectionAgeMicros)
+                        .writeNumber(openedEarliest)
+                        .writeNumber(evictionCount);
+            } else if (connectionAgeMicros == Durations.UNKNOWN) {
                 writer.writeByte(1);
             } else {
                 writer.writeByte(25).writeNumber(connectionAgeMicros).writeNumber(openedEarliest);
@@ -200,7 +208,7 @@ public sealed interface GatewayMessage extends Encodable {
 
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
-            case 1 -> Join.read(reader, Durations.UNKNOWN, RemoteReading.NONE);
+            case 1 -> Join.read(reader, Durations.UNKNOWN, RemoteReading.NONE, 0);
             case 2 -> SubmitAnswer.read(reader, false);
             case 3 -> new SubmitPass(reader.readInt(), reader.readInt(), reader.readInt());
             case 4 ->
@@ -210,7 +218,8 @@ public sealed interface GatewayMessage extends Encodable {
             case 6 -> new Detach(reader.readInt(), reader.readBoolean());
             case 20 -> new ReportTokenExpiry(reader.readInt());
             case 21 -> new ReportPlannedClose(reader.readInt(), reader.readLong(), reader.readBoolean());
-            case 25 -> Join.read(reader, reader.readLong(), reader.readLong());
+            case 25 -> Join.read(reader, reader.readLong(), reader.readLong(), 0);
+            case 26 -> Join.read(reader, reader.readLong(), reader.readLong(), reader.readLong());
             case 30 -> SubmitAnswer.read(reader, true);
             case 45 -> new ReportRoundTrip(reader.readInt(), reader.readLong());
             case 46 -> new ReportQuestionAge(reader.readInt(), reader.readInt(), reader.readLong());

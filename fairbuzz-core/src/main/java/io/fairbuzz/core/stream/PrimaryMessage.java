@@ -45,10 +45,14 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
-    record Welcome(int handle, RoomSettings settings) implements PrimaryMessage {
+    /** {@code evictionCount} counts the room's removals and bans, and is 0 before protocol version 4. */
+    record Welcome(int handle, RoomSettings settings, long evictionCount) implements PrimaryMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(1).writeNumber(handle).writeValue(settings);
+            writer.writeByte(evictionCount == 0 ? 1 : 26).writeNumber(handle).writeValue(settings);
+            if (evictionCount != 0) {
+                writer.writeNumber(evictionCount);
+            }
         }
     }
 
@@ -211,7 +215,7 @@ public sealed interface PrimaryMessage extends Encodable {
 
     static PrimaryMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
-            case 1 -> new Welcome(reader.readInt(), RoomSettings.read(reader));
+            case 1 -> new Welcome(reader.readInt(), RoomSettings.read(reader), 0);
             case 2 -> new Disconnect(reader.readInt(), reader.readEnum(DisconnectReason.values()));
             case 3 -> Prompt.read(reader, false);
             case 4 -> Resume.read(reader, 0);
@@ -220,6 +224,7 @@ public sealed interface PrimaryMessage extends Encodable {
             case 7 -> new Ruling(SharedRuling.read(reader), reader.readList(RulingRecipient::read));
             case 20 -> new Recap(reader.readInt(), QuestionRecap.read(reader));
             case 21 -> new Outcome(reader.readInt(), OutcomeNotice.read(reader));
+            case 26 -> new Welcome(reader.readInt(), RoomSettings.read(reader), reader.readLong());
             case 30 -> Prompt.read(reader, true);
             case 31 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong(), reader.readLong());
             case 47 -> Resume.read(reader, reader.readLong());

@@ -104,7 +104,7 @@ class RoomCommandsTest implements PrimaryControl {
         state.getArchive().captureUnfinishedWrites().accept(leaderStore);
         ShardState leader = new ShardState(new Archive(leaderStore));
         leader.applyRecord(new LogRecord.StartPlayerErasure(ROOM, "p1"));
-        leader.applyRecord(new LogRecord.ContinuePlayerErasure(ROOM, "p1"));
+        leader.applyRecord(new LogRecord.ContinuePlayerErasure(ROOM, "p1", false));
 
         leader.getArchive().exportValues(new byte[0]).forEach(stored -> store.put(stored.key(), stored.value()));
         state = new ShardState(state.getArchive());

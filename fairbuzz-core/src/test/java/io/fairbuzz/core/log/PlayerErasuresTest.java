@@ -109,7 +109,7 @@ class PlayerErasuresTest {
         assertThat(state.getArchive().getPlayerErasures().listErasures(9)).hasSize(1);
 
         ruleQuestion(state);
-        applyRecord(state, new LogRecord.ContinuePlayerErasure(ROOM, "secret-id"));
+        applyRecord(state, new LogRecord.ContinuePlayerErasure(ROOM, "secret-id", false));
 
         assertThat(exportText(state)).doesNotContain("secret-id");
     }
@@ -224,7 +224,7 @@ class PlayerErasuresTest {
     private static void erasePlayer(ShardState state, String playerId) {
         applyRecord(state, new LogRecord.UnseatPlayer(ROOM, playerId));
         applyRecord(state, new LogRecord.StartPlayerErasure(ROOM, playerId));
-        assertThat(applyRecord(state, new LogRecord.ContinuePlayerErasure(ROOM, playerId)))
+        assertThat(applyRecord(state, new LogRecord.ContinuePlayerErasure(ROOM, playerId, true)))
                 .as("another step can follow")
                 .isFalse();
     }

@@ -45,24 +45,48 @@ class IncompleteRulingTest {
     void erasureKeepsAnUnrankedAnswerOnlyIfItCanWin(int protocolVersion, boolean canWin) {
         shard.protocolVersion = protocolVersion;
         reachTimeLimit(true);
-        shard.submitRequest(new HostRequest.ErasePlayer(ShardFixture.ROOM, "second"));
-        shard.advanceMillis(200);
+        erasePlayer("second");
 
         assertThat(shard.getAnswer(1, "second").judged() != null).isEqualTo(canWin);
         shard.judgeQuestion("first");
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo(canWin ? "second" : null);
     }
 
-    /** Expected to fail: the erasure deletes the reaction time that the late answer must beat. */
-    @Test
-    void erasureMakesNoSlowerAnswerALateWinner() {
+    @ParameterizedTest
+    @CsvSource({"true, 250, 1", "true, 400, 0", "false, 250, 1", "false, 400, 0"})
+    void erasureChangesNoLateWinner(boolean isBuzzer, int reactionMillis, int expectedCount) {
+        reachTimeLimit(isBuzzer);
+        erasePlayer("first");
+        sendLateAnswer(reactionMillis);
+
+        assertThat(shard.getJudgedRuling(1).lateWinners()).hasSize(expectedCount);
+        assertThat(shard.getAnswer(1, "first").judged()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"first, 1", "second, 0"})
+    void erasedAnswerCountsUnlessItWasDisqualified(String disqualifiedId, int expectedCount) {
         reachTimeLimit(true);
-        shard.submitRequest(new HostRequest.ErasePlayer(ShardFixture.ROOM, "first"));
-        shard.advanceMillis(200);
+        shard.judgeQuestion(disqualifiedId);
+        erasePlayer("first");
         sendLateAnswer(400);
 
-        KnownTimingIssuesTest.expectFailure(
-                () -> assertThat(shard.getJudgedRuling(1).lateWinners()).isEmpty());
+        assertThat(shard.getJudgedRuling(1).lateWinners()).hasSize(expectedCount);
+    }
+
+    @Test
+    void disqualificationAfterAnErasureReportsNoSlowerAnswer() {
+        reachTimeLimit(true);
+        sendLateAnswer(400);
+        erasePlayer("first");
+        shard.judgeQuestion("second");
+
+        assertThat(shard.getJudgedRuling(1).lateWinners()).isEmpty();
+    }
+
+    private void erasePlayer(String playerId) {
+        shard.submitRequest(new HostRequest.ErasePlayer(ShardFixture.ROOM, playerId));
+        shard.advanceMillis(200);
     }
 
     private void reachTimeLimit(boolean isBuzzer) {

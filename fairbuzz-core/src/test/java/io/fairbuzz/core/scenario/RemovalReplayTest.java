@@ -3,15 +3,71 @@ package io.fairbuzz.core.scenario;
 import static io.fairbuzz.core.scenario.ShardFixture.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RemovalReplayTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removalClosesASpectator(boolean failsOver) {
+        ShardFixture shard = new ShardFixture();
+        var spectators = shard.joinSpectators(shard.gatewayA, 2);
+        submitDuringPause(shard, failsOver, new HostRequest.RemovePlayer(ROOM, "spectator0"));
+
+        assertThat(spectators.get(0).frames).endsWith("close REMOVED");
+        assertThat(spectators.get(1).frames).containsExactly("welcome");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void liftedBanClosesAPlayer(boolean failsOver) {
+        ShardFixture shard = new ShardFixture();
+        TestConnection player = shard.joinPlayer(shard.gatewayA, "player");
+        submitDuringPause(
+                shard,
+                failsOver,
+                new HostRequest.SetBan(ROOM, "player", "reason"),
+                new HostRequest.SetBan(ROOM, "player", null));
+
+        assertThat(player.frames).endsWith("close BANNED");
+    }
+
     @Test
-    void connectionsThatJoinedAfterARemovalSurviveAReplay() {
+    void erasureDeletesAStoredEviction() {
+        ShardFixture shard = new ShardFixture();
+        shard.submitRequest(new HostRequest.RemovePlayer(ROOM, "ana"));
+        shard.advanceMillis(200);
+        assertThat(new Archive(shard.copySnapshot()).getRoster().findEvictionAfter(ROOM, "ana", 0))
+                .isNotNull();
+
+        shard.submitRequest(new HostRequest.ErasePlayer(ROOM, "ana"));
+        shard.advanceMillis(200);
+        assertThat(new Archive(shard.copySnapshot()).getRoster().findEvictionAfter(ROOM, "ana", 0))
+                .isNull();
+    }
+
+    @Test
+    void joinBeforeTheCommitOfARemovalSurvivesAFailover() {
+        ShardFixture shard = new ShardFixture();
+        shard.commitsHeld = true;
+        shard.submitRequest(new HostRequest.RemovePlayer(ROOM, "ana"));
+        TestConnection ana = new TestConnection(shard);
+        ana.session = shard.gatewayA.core.joinPlayer(ana, ROOM, "ana", "session");
+        shard.advanceMillis(100);
+        shard.commitsHeld = false;
+        submitDuringPause(shard, true);
+
+        assertThat(ana.frames).containsExactly("welcome");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void connectionsThatJoinedAfterARemovalSurviveAReplay(boolean failsOver) {
         ShardFixture shard = new ShardFixture();
         shard.submitRequest(new HostRequest.RemovePlayer(ROOM, "spectator0"));
         shard.submitRequest(new HostRequest.SetBan(ROOM, "ana", "reason"));
@@ -19,10 +75,7 @@ class RemovalReplayTest {
         shard.advanceMillis(200);
         TestConnection ana = shard.joinPlayer(shard.gatewayA, "ana");
         TestConnection spectator = shard.joinSpectators(shard.gatewayA, 1).getFirst();
-        shard.gatewayA.paused = true;
-        shard.advanceMillis(3_000);
-        shard.gatewayA.paused = false;
-        shard.advanceMillis(1_300);
+        submitDuringPause(shard, failsOver);
         shard.openQuestion(1, 5_000);
         shard.advanceMillis(200);
 
@@ -49,5 +102,20 @@ class RemovalReplayTest {
         assertThat(ana.frames).endsWith("close REMOVED");
         assertThat(((HostReply.PlayerList) shard.runQuery(new HostRequest.ListPlayers(ROOM, "", 9))).players())
                 .isEmpty();
+    }
+
+    static void submitDuringPause(ShardFixture shard, boolean failsOver, HostRequest... requests) {
+        shard.advanceMillis(200);
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(3_000);
+        for (HostRequest request : requests) {
+            shard.submitRequest(request);
+            shard.advanceMillis(50);
+        }
+        if (failsOver) {
+            shard.failOver();
+        }
+        shard.gatewayA.paused = false;
+        shard.advanceMillis(1_300);
     }
 }
