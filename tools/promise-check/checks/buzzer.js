@@ -23,7 +23,7 @@ function computeMinCollectionLimitUs(round) {
 
 /** @param {Round} round */
 function isBuzzerRound({ body, ruling }) {
-  return body.close_after && hasRanking(ruling);
+  return body.close_after && ruling.close_reason !== 'voided';
 }
 
 /** @type {Check[]} */
@@ -32,7 +32,7 @@ export const BUZZER_CHECKS = [
     name: 'B1 runners_up_are_collected',
     subject: 'planned honest answers between the cutoff and the collection limit were accepted',
     run(model, expect) {
-      const rounds = model.ruledRounds.filter(isBuzzerRound);
+      const rounds = model.ruledRounds.filter((round) => isBuzzerRound(round) && hasRanking(round.ruling));
       const limitsUs = new Map(rounds.map((round) => [round, computeMinCollectionLimitUs(round)]));
       return expectPlannedAnswers(
         model,

@@ -19,6 +19,7 @@ function reachedTimeLimit({ ruling, requestedAt, rulingSeenAt }) {
   return (
     ruling.close_reason === 'time_limit' &&
     ruling.ranking.length === 0 &&
+    !ruling.winner_verified &&
     rulingSeenAt - requestedAt >= MIN_TIME_LIMIT_MS
   );
 }
@@ -116,7 +117,7 @@ export const FAIRNESS_CHECKS = [
       for (const { ruling, name } of model.openedRounds) expect(ruling, () => `${name} has no ruling`);
       // Other checks expect no ranks in such a ruling.
       for (const round of model.ruledRounds.filter(({ ruling }) => ruling.close_reason === 'time_limit')) {
-        expect(reachedTimeLimit(round), () => `${round.name}: time_limit came too early, or has a ranking`);
+        expect(reachedTimeLimit(round), () => `${round.name}: time_limit came too early, has a ranking, or is verified`);
       }
       return `${model.faults.length} faults`;
     },

@@ -234,17 +234,28 @@ test('the time limit explains a lost answer only after 60 s', () => {
   }
 });
 
-test('a time_limit ruling is valid only after 60 s and without a ranking', () => {
+test('a time_limit ruling is valid only after 60 s, unverified and without a ranking', () => {
   for (const [durationMs, change, expected] of /** @type {[number, Json, string][]} */ ([
     [50_000, { ranking: [] }, 'FAIL'],
     [60_000, {}, 'FAIL'],
+    [60_000, { ranking: [], winner_verified: true }, 'FAIL'],
     [60_000, { ranking: [] }, 'PASS'],
   ])) {
     const events = createHistory();
-    Object.assign(findRuling(events, 3), { close_reason: 'time_limit', ...change });
+    Object.assign(findRuling(events, 3), { close_reason: 'time_limit', winner_verified: false, ...change });
     delayEvents(events, 3900, durationMs);
     assert.equal(getVerdict(events, 'P5 every_question_is_ruled'), expected);
   }
+});
+
+test('the cutoff frames before a time_limit ruling are checked', () => {
+  const events = createHistory();
+  for (const { body } of events.filter(({ path }) => path?.includes('/b/questions/1/ruling'))) {
+    Object.assign(body, { close_reason: 'time_limit', ranking: [] });
+  }
+  assert.equal(getVerdict(events, 'B2 cutoff_frames_are_held'), 'PASS');
+  findFrame(events, 'cutoff').cutoff_us = 200_000;
+  assert.equal(getVerdict(events, 'B2 cutoff_frames_are_held'), 'FAIL');
 });
 
 test('the cutoff of a time_limit ruling follows from the accepted answers', () => {

@@ -49,6 +49,9 @@ final class RulingChecker {
                     "winner=%s ranked_count=%d, expected %s and %d"
                             .formatted(ruling.winner(), ruling.rankedCount(), expectedWinner, ranking.size()));
         }
+        if (ruling.winner() == null && question.isWinnerVerified()) {
+            violations.accept(Violation.WRONGLY_VERIFIED_WINNER, "winner_verified is true, but winner is null");
+        }
         if (!question.reportsWallTimeLimit()) {
             List<Contender> ranked = qualifying.stream()
                     .map(entry -> new Contender(entry.playerId(), entry.reactionUs()))

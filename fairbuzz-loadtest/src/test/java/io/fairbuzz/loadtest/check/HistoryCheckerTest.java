@@ -112,6 +112,12 @@ class HistoryCheckerTest {
                     room.publishRuling("a", "c");
                     room.publishOutcome("c");
                 }),
+                new Defect(Violation.WRONGLY_VERIFIED_WINNER, "at the wall-time limit", room -> {
+                    room.winnerVerified = true;
+                    room.closeReason = "time_limit";
+                    room.question.sentAt = START_AT - 60_000_000;
+                    room.publishRuling();
+                }),
                 new Defect(Violation.WRONG_ORDER, "a winner at the wall-time limit", room -> {
                     room.closeReason = "time_limit";
                     room.question.sentAt = START_AT - 60_000_000;
