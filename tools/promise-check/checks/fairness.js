@@ -117,7 +117,10 @@ export const FAIRNESS_CHECKS = [
       for (const { ruling, name } of model.openedRounds) expect(ruling, () => `${name} has no ruling`);
       // Other checks expect no ranks in such a ruling.
       for (const round of model.ruledRounds.filter(({ ruling }) => ruling.close_reason === 'time_limit')) {
-        expect(reachedTimeLimit(round), () => `${round.name}: time_limit came too early, has a ranking, or is verified`);
+        expect(
+          reachedTimeLimit(round),
+          () => `${round.name}: time_limit came too early, has a ranking, or is verified`,
+        );
       }
       return `${model.faults.length} faults`;
     },
