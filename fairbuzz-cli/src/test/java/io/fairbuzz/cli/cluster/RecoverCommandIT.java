@@ -7,8 +7,11 @@ import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
 import io.fairbuzz.cli.launcher.NodeSlot;
 import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.loadtest.faults.Polling;
+import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.host.Ruling;
+import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -113,6 +116,45 @@ class RecoverCommandIT extends ClusterFixture {
         cluster.addNodes(2);
 
         waitForStatus("full replication", status -> status.risks().isEmpty());
+    }
+
+    @Test
+    void controlMembersWithEmptyDisksRejoinTheOtherNodesAfterTheOverride() throws Exception {
+        startCluster(3, 60_000);
+        cluster.addNodes(1); // No founder has it as a seed.
+        try (HostClient host = new HostClient(getClientOptions("n4"))) {
+            List<Integer> survivingShards = waitUntilHealthy(4).shards().stream()
+                    .filter(shard -> shard.replicas().stream()
+                            .anyMatch(replica -> replica.nodeId().equals("n4")))
+                    .map(ClusterStatus.ShardStatus::shard)
+                    .toList();
+            Ruling expectedRuling = Stream.generate(() -> playEmptyQuestion(host))
+                    .filter(ruling -> survivingShards.contains(RoomIds.parseShard(ruling.roomId())))
+                    .findFirst()
+                    .orElseThrow();
+            String target = "/v1/rooms/" + expectedRuling.roomId() + "/questions/1/ruling?replica=local";
+            assertThat(host.sendWithRetry("GET", target, null).join().status()).isEqualTo(200);
+            List<String> founders = List.of("n1", "n2", "n3");
+            founders.forEach(cluster::killNode);
+            for (String nodeId : founders) {
+                Directories.deleteRecursively(directory.resolve(nodeId, "data"));
+                cluster.restartNode(nodeId);
+            }
+
+            Polling.waitUntil(
+                    () -> Main.createCommandLine()
+                                    .execute(
+                                            "recover",
+                                            "--keys-dir=" + directory.resolve("keys"),
+                                            "--peers=" + String.join(",", peerAddresses.values()),
+                                            "--accept-data-loss")
+                            == 0,
+                    "recover to succeed",
+                    Duration.ofSeconds(90));
+
+            waitUntilHealthy(4);
+            assertThat(host.awaitRuling(expectedRuling.roomId(), 1).join()).isEqualTo(expectedRuling);
+        }
     }
 
     private void startCluster(int nodeCount, int rebuildDelayMillis) throws Exception {

@@ -50,7 +50,9 @@ public record RecoveryPlan(
         boolean hasLeader = reports.stream().anyMatch(report -> report.nodeId().equals(report.leader()));
         boolean quorumLost =
                 memberSets.stream().anyMatch(memberSet -> 2 * countMembers(memberSet, lostNodes) >= memberSet.size());
-        if (hasLeader && !quorumLost && waitingNodes.isEmpty()) {
+        boolean historyLost =
+                memberSets.stream().anyMatch(memberSet -> mayHaveLostEntries(memberSet, reports, lostNodes, hasLeader));
+        if (hasLeader && !quorumLost && !historyLost && waitingNodes.isEmpty()) {
             return new RecoveryPlan(true, "unchanged, because it has a leader", List.of(), List.of(), null);
         }
 
@@ -75,12 +77,9 @@ public record RecoveryPlan(
         }
         List<String> survivorList = List.copyOf(survivors);
         HistoryReset reset = null;
-        if (memberSets.stream().anyMatch(memberSet -> mayHaveLostEntries(memberSet, reports, lostNodes, hasLeader))) {
+        if (historyLost) {
             long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
-            // While a quorum of disks may be intact, the best log may be the only copy of a published entry within the
-            // failure model.
-            long commitIndex = memberSets.stream()
-                            .anyMatch(memberSet -> containsQuorum(memberSet, listLostDisks(reports, lostNodes)))
+            long commitIndex = canSkipUnconfirmedEntries(memberSets, reports, lostNodes, maxTerm)
                     ? reports.stream()
                             .mapToLong(ReplicaReport::commitIndex)
                             .max()
@@ -107,6 +106,16 @@ public record RecoveryPlan(
                 : "had lost a majority of its disks, or cannot prove them current; it continues from the log of "
                         + best.nodeId() + describeSkippedEntries(reset);
         return new RecoveryPlan(true, description, survivorList, List.of(), reset);
+    }
+
+    /**
+     * Returns false if an entry after every reported commit index may have been published although only a minority of the disks has
+     * lost data. The running leader of {@code maxTerm} knows of every commit, unless a quorum has lost a later term.
+     */
+    private static boolean canSkipUnconfirmedEntries(
+            List<List<String>> memberSets, List<ReplicaReport> reports, List<String> lostNodes, long maxTerm) {
+        return memberSets.stream().anyMatch(memberSet -> containsQuorum(memberSet, listLostDisks(reports, lostNodes)))
+                || reports.stream().anyMatch(report -> report.ledTerm() == maxTerm);
     }
 
     private static String describeSkippedEntries(@Nullable HistoryReset reset) {

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param pastMembers other nodes that this replica knows to have been members
  * @param initialMembers the members that the replica was started with; empty once it has caught up
  * @param leader the leader that the replica is, or currently hears from
- * @param wiped whether the replica began with an empty disk, and has yet to reach the log that it may have acknowledged
+ * @param wiped whether the replica began with an empty disk, or one that is known to have lost data, and has yet to reach the log that it may have acknowledged
  * @param resets the resets in this replica's history; null from a release before 0.4.0
  * @param incarnations null from a release before 0.4.0
  * @param commitIndex a lower bound of the committed part of this log; 0 from a release before 0.4.0
+ * @param ledTerm the last term in which the reporting process has committed an entry as the leader, or 0
  */
 public record ReplicaReport(
         String nodeId,
@@ -31,7 +32,8 @@ public record ReplicaReport(
         boolean wiped,
         List<HistoryReset> resets,
         Incarnations incarnations,
-        long commitIndex) {
+        long commitIndex,
+        long ledTerm) {
     public ReplicaReport {
         resets = Objects.requireNonNullElse(resets, List.of());
         incarnations = Objects.requireNonNullElse(incarnations, Incarnations.NONE);
@@ -61,7 +63,13 @@ public record ReplicaReport(
                 false,
                 List.of(),
                 Incarnations.NONE,
+                0,
                 0);
+    }
+
+    /** Returns whether each of the two replicas has a reset that the other lacks. */
+    public boolean hasConflictingResets(ReplicaReport other) {
+        return !resets.containsAll(other.resets) && !other.resets.containsAll(resets);
     }
 
     /** Returns whether this log may hold committed entries that a reset has excluded from the history of {@code other}. */

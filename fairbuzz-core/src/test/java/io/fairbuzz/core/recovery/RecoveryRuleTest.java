@@ -205,6 +205,7 @@ class RecoveryRuleTest {
                         false,
                         List.of(),
                         new Incarnations(1, Map.of("a", seenIncarnation)),
+                        0,
                         0))
                 .toList();
 

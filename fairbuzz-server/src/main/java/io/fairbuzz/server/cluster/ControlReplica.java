@@ -36,6 +36,7 @@ final class ControlReplica implements ReplicatedStateMachine {
     private static final Logger LOGGER = LoggerFactory.getLogger(ControlReplica.class);
     private static final int MAX_PENDING_DRAIN_COUNT = 4096;
     private static final int WRITE_ID_BYTES = 16;
+    private static final int FOUNDING_DELAY_INTERVAL_COUNT = 2;
     /** Marks the write ID of a refused request in the map. */
     private static final String REFUSAL_SUFFIX = ":refused";
 
@@ -50,6 +51,7 @@ final class ControlReplica implements ReplicatedStateMachine {
     private final MapCache cache;
     private final ScheduledExecutorService executor;
     private final SecureRandom secureRandom = new SecureRandom();
+    private final long startNanos = System.nanoTime();
     private final List<PendingDrain> pendingDrains = new ArrayList<>();
     /** Trails the cache while the log is replayed. */
     private volatile ClusterMap appliedMap = ClusterMap.EMPTY;
@@ -170,6 +172,12 @@ final class ControlReplica implements ReplicatedStateMachine {
         }
     }
 
+    /** Founders with empty disks can elect a leader before another node's map reaches them. */
+    @Override
+    public boolean hasLostHistory() {
+        return cache.getMap().version > 0 && appliedMap.version == 0;
+    }
+
     @Override
     public void onLeaderStart(long term) {
         executor.execute(() -> {
@@ -241,19 +249,32 @@ final class ControlReplica implements ReplicatedStateMachine {
     }
 
     private @Nullable MapChange planChange(MapPlanner termPlanner, ClusterMap map) {
-        return mayLackChanges(ledTerm)
-                ? termPlanner.planEpochStart(map, cache.getMap(), ResetEpochs.getEpoch(ledTerm))
-                : termPlanner.planChange(map);
+        if (!mayLackChanges(ledTerm)) {
+            return map.version > 0 || hasFoundingDelayElapsed() ? termPlanner.planChange(map) : null;
+        }
+        // Without an epoch, no operator has ruled out that a newer map has moved the group to other nodes.
+        long epoch = ResetEpochs.getEpoch(ledTerm);
+        return epoch == 0 ? null : termPlanner.planEpochStart(map, cache.getMap(), epoch);
     }
 
-    /** Returns whether a recovery before {@code term} may have lost changes that other nodes have received. */
+    /** The nodes of an existing cluster send heartbeats to its seeds. A single founder replicates nothing, and does not wait for them. */
+    private boolean hasFoundingDelayElapsed() {
+        return config.founders().size() == 1
+                || TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+                        >= FOUNDING_DELAY_INTERVAL_COUNT * Heartbeat.computeIntervalMillis(config, ClusterMap.EMPTY);
+    }
+
+    /** Returns whether empty disks, or a recovery before {@code term}, may have lost changes that other nodes have received. */
     private boolean mayLackChanges(long term) {
-        return ResetEpochs.getEpoch(term) > ResetEpochs.getEpoch(appliedMap.version) && cache.getMap().version > 0;
+        return hasLostHistory()
+                || (ResetEpochs.getEpoch(term) > ResetEpochs.getEpoch(appliedMap.version)
+                        && cache.getMap().version > 0);
     }
 
     private void requireAllChanges(long term) {
         if (mayLackChanges(term)) {
-            throw new ReplicationException("the control group is collecting the newest map after its recovery");
+            throw new ReplicationException(
+                    "the control group has lost map changes, and awaits `fairbuzz recover` or the newest map");
         }
     }
 

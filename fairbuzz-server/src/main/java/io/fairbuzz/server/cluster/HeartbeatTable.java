@@ -60,6 +60,12 @@ final class HeartbeatTable {
         return entries.values().stream().anyMatch(entry -> entry.heartbeat.protocolVersion() > clusterVersion);
     }
 
+    /** Returns whether a running node has a cluster map. */
+    boolean hasReportedMap() {
+        return entries.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().heartbeat.mapVersion() > 0 && hasReportedRecently(entry.getKey()));
+    }
+
     void removeNode(String nodeId) {
         entries.remove(nodeId);
     }

@@ -136,7 +136,7 @@ final class MapPlanner {
         MapEditor map = new MapEditor(base);
         updateMembers(base, map);
         if (base.version == 0) {
-            if (!map.members.keySet().containsAll(config.founders())) {
+            if (!map.members.keySet().containsAll(config.founders()) || heartbeats.hasReportedMap()) {
                 return null;
             }
             addFoundingGroups(map);

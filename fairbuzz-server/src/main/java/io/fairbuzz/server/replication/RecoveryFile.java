@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a replica's recovery must remember across restarts. Thread-safe; a read never waits for a write. */
 final class RecoveryFile {
-    /** {@code requiredPosition} is null unless the replica is refilling an empty disk. */
+    /** {@code requiredPosition} is null unless the replica is refilling an empty or old disk. */
     record Content(@Nullable LogPosition requiredPosition, List<HistoryReset> resets) {}
+
+    private static final LogPosition UNKNOWN_POSITION = new LogPosition(Long.MAX_VALUE, 0);
 
     private final Path file;
     private volatile Content content;
@@ -33,6 +35,11 @@ final class RecoveryFile {
     /** Returns the resets in the order of their terms. */
     List<HistoryReset> getResets() {
         return content.resets();
+    }
+
+    /** The replica counts as wiped until it reaches the position of a later {@link #setRequiredPosition}. */
+    void markWiped() throws IOException {
+        setRequiredPosition(UNKNOWN_POSITION);
     }
 
     synchronized void setRequiredPosition(@Nullable LogPosition position) throws IOException {

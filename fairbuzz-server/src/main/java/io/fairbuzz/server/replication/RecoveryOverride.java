@@ -99,7 +99,7 @@ public record RecoveryOverride(
                         false,
                         survivors.isEmpty()
                                 ? "NOT recovered, because all its replicas " + replicas
-                                        + " are lost. Restore a backup or, if a replica of the control group survives,"
+                                        + " are lost. Restore a backup, or"
                                         + " start those nodes with empty disks and repeat the command without them in --lost"
                                 : "NOT recovered, because --peers lacks its survivors " + survivors));
             }

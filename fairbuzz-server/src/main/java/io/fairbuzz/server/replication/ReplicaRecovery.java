@@ -37,6 +37,7 @@ final class ReplicaRecovery {
     private final ReplicationContext context;
     private final String localNodeId;
     private final List<String> initialMembers;
+    private final ReplicatedStateMachine stateMachine;
     private final MemberHistory history;
     private final RecoveryFile recoveryFile;
     private final ReplicaWatermark watermark;
@@ -55,12 +56,15 @@ final class ReplicaRecovery {
     /** Set once. The stage is then {@link Stage#COLLECTING} until the replica closes. */
     private volatile @Nullable String exclusionReason;
 
+    private volatile long ledTerm;
+
     private long nextWarningMillis = WARNING_INTERVAL_MILLIS;
 
     ReplicaRecovery(
             RaftNode node,
             ReplicationContext context,
             List<String> initialMembers,
+            ReplicatedStateMachine stateMachine,
             ReplicaDirectory directory,
             ReplicaWatermark watermark,
             CommitTracker commitTracker,
@@ -70,6 +74,7 @@ final class ReplicaRecovery {
         this.node = node;
         this.context = context;
         this.initialMembers = initialMembers;
+        this.stateMachine = stateMachine;
         history = new MemberHistory(directory.getMembersFile());
         recoveryFile = new RecoveryFile(directory.getRecoveryFile());
         this.watermark = watermark;
@@ -87,6 +92,10 @@ final class ReplicaRecovery {
     /** The first evaluation adds the local log's members to those to ask, and admits the only member of a group. */
     void start() {
         RaftNode.RaftState state = node.readState();
+        // The only member of a group has already elected itself.
+        if (state.members().size() > 1 && watermark.isDiskRolledBack(state.term())) {
+            writeOrHalt(recoveryFile::markWiped);
+        }
         synchronized (rule) {
             rule.setPreviousIncarnations(watermark.verifyDisk(state.term(), state.lastLogPosition()));
         }
@@ -166,6 +175,12 @@ final class ReplicaRecovery {
         }
     }
 
+    /** This replica has committed its first entry as the leader of {@code term}. */
+    void recordLeadership(long term) {
+        ledTerm = term;
+        markCaughtUp();
+    }
+
     void markCaughtUp() {
         LogPosition position = node.getLastLogPosition();
         synchronized (rule) {
@@ -194,6 +209,7 @@ final class ReplicaRecovery {
     }
 
     ReplicaReport createReport() {
+        long reportedLedTerm = ledTerm; // Read first, so that the commit index covers it.
         RaftNode.RaftState state = node.readState();
         return new ReplicaReport(
                 localNodeId,
@@ -205,10 +221,12 @@ final class ReplicaRecovery {
                 stage == Stage.RECOVERED ? List.of() : initialMembers,
                 state.leader(),
                 stage,
-                recoveryFile.isWiped(state.lastLogPosition()),
+                recoveryFile.isWiped(state.lastLogPosition())
+                        || (stage == Stage.RECOVERED && stateMachine.hasLostHistory()),
                 recoveryFile.getResets(),
                 watermark.getIncarnations(),
-                commitTracker.getCommitIndex());
+                commitTracker.getCommitIndex(),
+                reportedLedTerm);
     }
 
     private void runRound() {
@@ -272,7 +290,7 @@ final class ReplicaRecovery {
         }
     }
 
-    /** Returns false, and excludes this replica, if joining the history of {@code reports} could overwrite committed entries. */
+    /** Returns false, and excludes this replica, if joining the history of {@code reports} could overwrite committed entries or merge two histories. Also returns false while {@code reports} offer two histories. */
     private boolean adoptResets(List<ReplicaReport> reports) {
         if (exclusionReason != null) {
             return false;
@@ -282,10 +300,14 @@ final class ReplicaRecovery {
                 || node.callExclusively(() -> {
                     ReplicaReport local = createReport();
                     for (ReplicaReport report : reports) {
-                        if (local.hasEntriesDiscardedBy(report)) {
+                        if (local.hasEntriesDiscardedBy(report)
+                                || (local.wiped() && local.hasConflictingResets(report))) {
                             excludeReplica(report.nodeId(), local.term());
                             return false;
                         }
+                    }
+                    if (reports.stream().anyMatch(report -> reports.stream().anyMatch(report::hasConflictingResets))) {
+                        return false;
                     }
                     storeResets(resets, local);
                     return true;

@@ -24,7 +24,9 @@ final class ReplicaWatermark implements AutoCloseable {
 
     private record Peer(long previousIncarnation, long latestIncarnation) {}
 
-    private final long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+    /** A start that was neither confirmed nor admitted has promised nothing, so the next one continues its incarnation. */
+    private final long incarnation;
+
     private final WatermarkFile file;
     private final BiConsumer<String, Throwable> onFatalError;
 
@@ -44,6 +46,15 @@ final class ReplicaWatermark implements AutoCloseable {
         term = previous.term();
         position = previous.position();
         coveredIncarnations = new ArrayList<>(previous.incarnations());
+        incarnation = previous.lastIncarnation() == Incarnations.UNKNOWN
+                        || coveredIncarnations.contains(previous.lastIncarnation())
+                ? new SecureRandom().nextLong(1, Long.MAX_VALUE)
+                : previous.lastIncarnation();
+    }
+
+    /** Only the term proves a rollback, because a leader can shorten an intact log. Must precede {@link #verifyDisk}. */
+    synchronized boolean isDiskRolledBack(long storedTerm) {
+        return storedTerm < term;
     }
 
     /** Takes the state that the start has loaded, and returns the earlier incarnations whose promises it fulfills. */
@@ -126,7 +137,8 @@ final class ReplicaWatermark implements AutoCloseable {
     }
 
     private void writeContent() {
-        writeOrHalt(() -> file.writeContent(new WatermarkFile.Content(term, position, coveredIncarnations)));
+        writeOrHalt(
+                () -> file.writeContent(new WatermarkFile.Content(term, position, coveredIncarnations, incarnation)));
     }
 
     private void writeOrHalt(IoAction write) {

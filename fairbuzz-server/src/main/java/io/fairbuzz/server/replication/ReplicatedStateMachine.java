@@ -31,6 +31,11 @@ public interface ReplicatedStateMachine {
         return CompletableFuture.completedFuture(0L);
     }
 
+    /** Returns whether nothing has been applied although the group is known to have committed entries. Any thread may call it. */
+    default boolean hasLostHistory() {
+        return false;
+    }
+
     /** This replica leads in {@code term}, and {@link #apply} was called for every entry of earlier terms. */
     void onLeaderStart(long term);
 

@@ -2,6 +2,7 @@ package io.fairbuzz.server.replication;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.fairbuzz.core.recovery.Incarnations;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.server.storage.Directories;
@@ -35,11 +36,11 @@ final class WatermarkFile {
     private static final int HEADER_BYTES = 3 * Long.BYTES;
     private static final Duration MIN_ORPHAN_AGE = Duration.ofMinutes(2);
 
-    record Content(long term, LogPosition position, List<Long> incarnations) {
-        static final Content EMPTY = new Content(0, LogPosition.EMPTY, List.of());
+    record Content(long term, LogPosition position, List<Long> incarnations, long lastIncarnation) {
+        static final Content EMPTY = new Content(0, LogPosition.EMPTY, List.of(), Incarnations.UNKNOWN);
     }
 
-    private record Body(String replicaDirectory, List<Long> incarnations) {}
+    private record Body(String replicaDirectory, List<Long> incarnations, long lastIncarnation) {}
 
     private record OpenFile(Path path, RandomAccessFile output) {}
 
@@ -96,7 +97,8 @@ final class WatermarkFile {
 
     /** A shorter body leaves bytes after its end, which the decoder ignores. */
     void writeContent(Content content) throws IOException {
-        byte[] body = ClusterJson.encodeValue(new Body(replicaDirectory.toString(), content.incarnations()));
+        byte[] body = ClusterJson.encodeValue(
+                new Body(replicaDirectory.toString(), content.incarnations(), content.lastIncarnation()));
         writeBytes(encodeHeader(content.term(), content.position(), body.length)
                 .put(body)
                 .array());
@@ -138,7 +140,10 @@ final class WatermarkFile {
         return body == null
                 ? Content.EMPTY
                 : new Content(
-                        header.getLong(), new LogPosition(header.getLong(), header.getLong()), body.incarnations());
+                        header.getLong(),
+                        new LogPosition(header.getLong(), header.getLong()),
+                        body.incarnations(),
+                        body.lastIncarnation());
     }
 
     /** Returns null if the process ended before it had written the body. */

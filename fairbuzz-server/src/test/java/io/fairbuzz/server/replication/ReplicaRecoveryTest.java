@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fairbuzz.core.model.ResetEpochs;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaRecoveryTest {
@@ -279,26 +282,158 @@ class ReplicaRecoveryTest {
         assertThat(group.readEntries("c")).containsExactly("question", "ruling");
     }
 
-    /** Expected to fail: the logs equal those of a group in which the lost node has committed the entry. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true"})
+    void overrideWithALostAndAnOldDiskAppliesNoUncommittedEntry(boolean restartsSurvivor, boolean rebootsOldDisk)
+            throws IOException {
+        assertThat(recoverWithALostAndAnOldDisk(restartsSurvivor, rebootsOldDisk))
+                .containsExactly("question");
+    }
+
+    /** Expected to fail: the disks and processes equal those of a group in which the lost node has committed the entry. */
     @Test
-    void overrideWithALostAndAnOldDiskAppliesNoUncommittedEntry() throws IOException {
+    void overrideWithALostAndAnOldDiskAppliesNoUncommittedEntryAfterARestartAndAReboot() throws IOException {
+        List<String> entries = recoverWithALostAndAnOldDisk(true, true);
+
+        assertThatThrownBy(
+                        () -> assertThat(entries).containsExactly("question"),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** Returns the entries of a former leader, whose last entry the other two members had replaced. */
+    private List<String> recoverWithALostAndAnOldDisk(boolean restartsSurvivor, boolean rebootsOldDisk)
+            throws IOException {
+        for (String nodeId : List.of("b", "c")) {
+            saveDiskCopy(nodeId, "old-" + nodeId);
+        }
         String survivor = appendUnreplicatedEntry("unpublished:");
         String[] otherNodes = listOtherMembers(survivor);
-        group.killNodes(survivor, otherNodes[1]);
-        group.replaceDirectory("old", otherNodes[1]);
-        group.interceptor = null;
-        group.startNode(otherNodes[1], MEMBERS);
+        dropRaftRequestsOf(survivor);
         group.commitEntry("ruling");
         group.killNodes(otherNodes);
-        group.replaceDirectory(otherNodes[1], "old");
-        List<String> peers = List.of(survivor, otherNodes[1]);
-        peers.forEach(nodeId -> group.startNode(nodeId, MEMBERS));
+        group.replaceDirectory(otherNodes[1], "old-" + otherNodes[1]);
+        if (restartsSurvivor) {
+            group.killNodes(survivor);
+            group.startNode(survivor, MEMBERS);
+        }
+        if (rebootsOldDisk) {
+            Files.delete(WatermarkFile.findPath(otherNodes[1], group.getDirectory(otherNodes[1])));
+        }
+        group.interceptor = null;
+        group.startNode(otherNodes[1], MEMBERS);
+        group.recoverGroup(List.of(survivor, otherNodes[1]), otherNodes[0]);
+        return group.readEntries(survivor);
+    }
 
-        group.recoverGroup(peers, otherNodes[0]);
+    private void dropRaftRequestsOf(String nodeId) {
+        String serverId = RaftNode.createPeerId(nodeId).toString();
+        group.interceptor = (receiver, message) -> receiver.equals(nodeId)
+                        || (message instanceof AppendEntriesRequest append
+                                && append.getServerId().equals(serverId))
+                        || (message instanceof RequestVoteRequest vote
+                                && vote.getServerId().equals(serverId))
+                ? new CompletableFuture<>()
+                : null;
+    }
 
-        List<String> entries = group.readEntries(survivor);
+    @Test
+    void overrideOfOneLostDiskKeepsTheEntriesOfALaterLeaderThanTheRunningOne() throws IOException {
+        String survivor = appendUnreplicatedEntry("unpublished:");
+        String[] otherNodes = listOtherMembers(survivor);
+        dropRaftRequestsOf(survivor);
+        group.commitEntry("ruling");
+        group.killNodes(otherNodes);
+        Files.delete(WatermarkFile.findPath(otherNodes[1], group.getDirectory(otherNodes[1])));
+        Files.delete(new ReplicaDirectory(group.getDirectory(otherNodes[1])).getCommitFile());
+        group.interceptor = null;
+        group.startNode(otherNodes[1], MEMBERS);
+
+        group.recoverGroup(List.of(survivor, otherNodes[1]), otherNodes[0]);
+
+        assertThat(group.readEntries(survivor)).containsExactly("question", "ruling");
+    }
+
+    @Test
+    void replicaRestartsAgainBeforeItsFirstReportArrives() throws IOException {
+        group.killNodes("a", "b");
+        group.isolatedNodeId = "b";
+        group.startNode("b", MEMBERS);
+        long incarnation = ((RaftReplica) group.getReplica("b").log())
+                .getRecovery()
+                .createReport()
+                .incarnations()
+                .current();
+        ((RaftReplica) group.getReplica("c").log())
+                .createReport("b", new RecoveryMessages.ReportRequest("test", incarnation))
+                .join();
+        group.killNodes("b");
+        group.isolatedNodeId = null;
+
+        group.startNode("b", MEMBERS);
+
+        assertThat(group.readEntries("b")).containsExactly("question");
+    }
+
+    /** Leaves "c" and "a" running, each as the only member of its own history. */
+    private void recoverTwoSurvivorsSeparately() {
+        group.killNodes("a", "b", "c");
+        for (String nodeId : List.of("c", "a")) {
+            group.startNode(nodeId, MEMBERS);
+            group.declareLost(nodeId, listOtherMembers(nodeId));
+            group.commitEntry("ruling of " + nodeId);
+            group.killNodes(nodeId);
+        }
+        for (String nodeId : List.of("c", "a")) {
+            group.startNode(nodeId, List.of(nodeId));
+            group.readEntries(nodeId);
+        }
+    }
+
+    @Test
+    void replacementThatMeetsTwoHistoriesJoinsTheOneThatRemains() throws Exception {
+        recoverTwoSurvivorsSeparately();
+        group.startNode("d", List.of("a", "c", "d"));
+        Thread.sleep(4 * ELECTION_TIMEOUT_MILLIS);
+        group.killNodes("c");
+
+        group.changeMembers(List.of("a", "d"));
+
+        assertThat(group.readEntries("d")).containsExactly("question", "ruling of a");
+    }
+
+    /** Starts "d" while only "c" runs, and then replaces "c" with "a". */
+    private void startReplacementBesideTheFirstSurvivor() {
+        recoverTwoSurvivorsSeparately();
+        group.killNodes("a");
+        group.startNode("d", List.of("a", "c", "d"));
+        TestGroup.waitUntil(
+                "d adopts the reset of c",
+                () -> group.getReplica("d").log().getStatus().term() >= ResetEpochs.LENGTH);
+        group.killNodes("c");
+        group.startNode("a", List.of("a"));
+    }
+
+    @Test
+    void replacementThatAdoptedAnotherHistoryPassesItToNoSurvivor() {
+        startReplacementBesideTheFirstSurvivor();
+        TestGroup.waitUntil(
+                "d asks for an empty disk", () -> group.getReplica("d").log().getExclusionReason() != null);
+
+        group.killNodes("a");
+        group.startNode("a", List.of("a", "d"));
+
+        assertThat(group.readEntries("a")).containsExactly("question", "ruling of a");
+    }
+
+    /** Expected to fail: the replacement cannot know that the history which it meets first has been given up. */
+    @Test
+    void replacementThatMetTheFirstSurvivorJoinsTheSecond() {
+        startReplacementBesideTheFirstSurvivor();
+        CompletableFuture<Void> change = group.waitForLeader().log().changeMembers(List.of("a", "d"));
+
         assertThatThrownBy(
-                        () -> assertThat(entries).doesNotContain("unpublished:" + survivor),
+                        () -> assertThat(change).succeedsWithin(Duration.ofMillis(7 * ELECTION_TIMEOUT_MILLIS)),
                         "the known issue is fixed; call the assertion directly")
                 .isInstanceOf(AssertionError.class);
     }
@@ -495,7 +630,7 @@ class ReplicaRecoveryTest {
                             assertThat(outcome.groupId()).isEqualTo("other");
                             assertThat(outcome.description())
                                     .startsWith("NOT recovered")
-                                    .contains("if a replica of the control group survives, start those nodes");
+                                    .contains("start those nodes with empty disks");
                             assertThat(outcome.succeeded()).isFalse();
                         });
     }
