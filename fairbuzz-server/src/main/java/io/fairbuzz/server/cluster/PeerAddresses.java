@@ -12,20 +12,22 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves node IDs. Configured addresses override the cached map, so that the control group can form after all its
- * members have changed address.
+ * Resolves node IDs. If a seed and the cached map disagree, connection attempts alternate between them: the map is stale
+ * after all control members have changed address, and the seed after one has.
  */
 public final class PeerAddresses implements AddressResolver {
     private final ClusterView view;
-    private final Map<String, HostPort> configuredAddresses = new HashMap<>();
+    private final Map<String, HostPort> seedAddresses = new HashMap<>();
+    private final Map<String, HostPort> routes;
+    private final Map<String, HostPort> lastDialedAddresses = new ConcurrentHashMap<>();
     /** Addresses from heartbeats, for nodes that the cached map lacks. */
     private final Map<String, HostPort> reportedAddresses = new ConcurrentHashMap<>();
 
-    /** {@code routes} override {@code seeds}. */
+    /** {@code routes} override {@code seeds} and the map. */
     public PeerAddresses(ClusterView view, List<Seed> seeds, Map<String, HostPort> routes) {
         this.view = view;
-        seeds.forEach(seed -> configuredAddresses.put(seed.nodeId(), seed.peerAddress()));
-        configuredAddresses.putAll(routes);
+        seeds.forEach(seed -> seedAddresses.put(seed.nodeId(), seed.peerAddress()));
+        this.routes = Map.copyOf(routes);
     }
 
     void reportAddress(String nodeId, HostPort address) {
@@ -37,11 +39,19 @@ public final class PeerAddresses implements AddressResolver {
 
     @Override
     public @Nullable InetSocketAddress findAddress(String nodeId) {
-        HostPort address = configuredAddresses.get(nodeId);
-        if (address == null) {
-            Member member = view.findMember(nodeId);
-            address = member != null ? member.peerAddress() : reportedAddresses.get(nodeId);
-        }
+        HostPort address = routes.containsKey(nodeId) ? routes.get(nodeId) : selectAddress(nodeId);
         return address == null ? null : address.toUnresolvedAddress();
+    }
+
+    private @Nullable HostPort selectAddress(String nodeId) {
+        HostPort seedAddress = seedAddresses.get(nodeId);
+        Member member = view.findMember(nodeId);
+        if (member == null) {
+            return seedAddress != null ? seedAddress : reportedAddresses.get(nodeId);
+        }
+        return seedAddress == null
+                ? member.peerAddress()
+                : lastDialedAddresses.compute(
+                        nodeId, (_, last) -> seedAddress.equals(last) ? member.peerAddress() : seedAddress);
     }
 }

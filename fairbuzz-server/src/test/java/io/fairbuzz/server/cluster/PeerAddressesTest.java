@@ -1,0 +1,22 @@
+package io.fairbuzz.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.server.config.Seed;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class PeerAddressesTest {
+    @Test
+    void attemptsAlternateBetweenASeedAndAMapThatDisagree() {
+        MapCache cache = new MapCache(0, List.of());
+        cache.acceptChanges(List.of(PlannerFixture.formCluster(3).map.toSnapshot()));
+        PeerAddresses addresses =
+                new PeerAddresses(cache, List.of(Seed.parse("n1@other:1"), Seed.parse("n2@n2:1")), Map.of());
+
+        assertThat(List.of("n1", "n2", "n1", "n2", "n1", "n3"))
+                .map(nodeId -> addresses.findAddress(nodeId).getHostString())
+                .containsExactly("other", "n2", "n1", "n2", "other", "n3");
+    }
+}
