@@ -35,7 +35,7 @@ const CLOSE_CODE_SURPLUS = 4000;
 const CLOSE_CODE_UNAUTHORIZED = 4001;
 const CLOSE_CODE_TRY_NEXT_ENDPOINT = 4002;
 const CLOSE_CODE_REPLACED = 4003;
-/** Has the meaning of 1001, which only the browser itself can send, when the page closes. */
+/** Unlike the browser's own 1001, no proxy sends it. */
 const CLOSE_CODE_SESSION_ENDED = 4005;
 const REMOVAL_REASONS = ['removed', 'banned', 'room_closed'];
 
@@ -97,6 +97,10 @@ export class ConnectionPool {
     this.#standbyMode = standbyMode;
     this.#listener = listener;
     watchNetworkChanges(() => this.#reconnect(), this.#abortController.signal);
+    // If the page returns from the back/forward cache, the next check reconnects.
+    globalThis.addEventListener?.('pagehide', () => this.#closeConnections(() => true, CLOSE_CODE_SESSION_ENDED), {
+      signal: this.#abortController.signal,
+    });
     this.#applyPolicy();
   }
 

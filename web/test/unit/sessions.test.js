@@ -36,6 +36,20 @@ test('rejoin takes the seat back in a new session, and restores the answer of th
   assert.equal(events.answer[0].choice, 'b');
 });
 
+test('pagehide closes with 4005, and a page that is restored continues its session', (context) => {
+  const browser = new FakeBrowser(context);
+  const { player, socket } = browser.startRound();
+  browser.advanceTime(300);
+  player.answer(browser.createInputEvent());
+  browser.window.dispatchEvent(new Event('pagehide'));
+  assert.deepEqual([socket.clientCloseCode, browser.sockets.length], [4005, 1]);
+
+  browser.advanceTime(1000);
+  const nextSocket = browser.getLastSocket().acceptJoin();
+  assert.equal(nextSocket.getSent('join')[0].session_id, socket.getSent('join')[0].session_id);
+  assert.equal(nextSocket.getSent('answer')[0].reaction_us, 300_000);
+});
+
 test('a leave is stated in a frame, as the join promises', (context) => {
   const { player, socket } = new FakeBrowser(context).startRound();
   player.leave();
