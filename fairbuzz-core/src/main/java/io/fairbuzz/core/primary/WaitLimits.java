@@ -48,7 +48,7 @@ final class WaitLimits {
             return true;
         }
         long now = clock.readClock();
-        long remainingMicros = getRemainingBudgetMicros(Math.max(startedAt, player.findLastGatewayFault()), now);
+        long remainingMicros = checkBudget(Math.max(startedAt, player.findLastGatewayFault()), now);
         if (reloadAllowanceMicros != Timeouts.NEVER) {
             long elapsedMicros = roster.monitor.joinClock.getElapsedMicros(startedAt, now);
             remainingMicros = Math.min(
@@ -73,7 +73,7 @@ final class WaitLimits {
         if (budgetEnded) {
             return Timeouts.NEVER;
         }
-        long remainingMicros = getRemainingBudgetMicros(startedAt, now);
+        long remainingMicros = checkBudget(startedAt, now);
         if (remainingMicros > 0) {
             return now + Math.max(remainingMicros, MIN_CHECK_INTERVAL_MICROS);
         }
@@ -82,11 +82,13 @@ final class WaitLimits {
         return Timeouts.NEVER;
     }
 
-    private long getRemainingBudgetMicros(long since, long now) {
-        return cutoffMicros
+    /** Returns the time until the next check of the budget, or 0 if it has ended. */
+    private long checkBudget(long since, long now) {
+        long remainingMicros = cutoffMicros
                 + roster.settings.maxLinkDelayMicros()
                 + Timeouts.RECONNECT_BUDGET_MICROS
                 + 2 * Timeouts.getReconnectExtensionMicros(roster.settings.minAllowanceMicros())
                 - roster.monitor.reconnectClock.getElapsedMicros(since, now);
+        return roster.monitor.confirmation.checkWait(remainingMicros, now);
     }
 }

@@ -6,6 +6,7 @@ import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.timing.AnswerTiming;
+import io.fairbuzz.core.timing.ClientActivity;
 import io.fairbuzz.core.timing.RemoteReading;
 
 /** What a gateway tells a primary about one connection. */
@@ -172,6 +173,23 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** Covers all connections of the gateway's node, in lower bounds on the primary's clock. Needs protocol version 4. */
+    record ReportActivity(ClientActivity activity) implements GatewayMessage {
+        /** No connection has this handle. */
+        @Override
+        public int handle() {
+            return 0;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(57)
+                    .writeNumber(activity.heardAt())
+                    .writeNumber(activity.departedAt())
+                    .writeNumber(activity.lostAt());
+        }
+    }
+
     /** Answers a {@link PrimaryMessage.Media}, so it needs no check of the protocol version. */
     record ReportMediaLoaded(int handle, int revision) implements GatewayMessage {
         @Override
@@ -226,6 +244,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 47 -> new ReportDisplay(reader.readInt(), reader.readInt(), reader.readLong());
             case 55 -> new ReportAmbiguousClose(reader.readInt(), reader.readLong());
             case 56 -> new ReportTimeout(reader.readInt());
+            case 57 -> new ReportActivity(new ClientActivity(reader.readLong(), reader.readLong(), reader.readLong()));
             case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());
             default -> throw reader.createTagError(GatewayMessage.class);
         };

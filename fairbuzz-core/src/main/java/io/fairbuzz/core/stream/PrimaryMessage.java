@@ -213,6 +213,14 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
+    /** Has the gateway ping some connections, and send each {@link GatewayMessage.ReportActivity} at once. Needs protocol version 4. */
+    record RequestPings() implements PrimaryMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(57);
+        }
+    }
+
     static PrimaryMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Welcome(reader.readInt(), RoomSettings.read(reader), 0);
@@ -228,6 +236,7 @@ public sealed interface PrimaryMessage extends Encodable {
             case 30 -> Prompt.read(reader, true);
             case 31 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong(), reader.readLong());
             case 47 -> Resume.read(reader, reader.readLong());
+            case 57 -> new RequestPings();
             case 70 -> new Media(MediaAnnouncement.read(reader), reader.readList(BinaryReader::readInt));
             default -> throw reader.createTagError(PrimaryMessage.class);
         };

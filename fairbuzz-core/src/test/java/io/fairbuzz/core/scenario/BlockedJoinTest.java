@@ -199,6 +199,33 @@ class BlockedJoinTest {
         assertWinAfterRejoin();
     }
 
+    @ParameterizedTest
+    @CsvSource({"6000, false", "7500, true", "8000, false", "8150, true"})
+    void playerIsAwaitedIfEveryNodeStallsJustBeforeTheAllowanceEnds(int stallAtMillis, boolean hasSpectator) {
+        List<TestConnection> spectators = shard.joinSpectators(shard.gatewayA, hasSpectator ? 1 : 0);
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        shard.advanceMillis(stallAtMillis);
+        other.silent = true;
+        spectators.forEach(spectator -> spectator.silent = true);
+        shard.advanceMillis(3000);
+        other.silent = false;
+        shard.advanceMillis(3000);
+
+        assertWinAfterRejoin();
+    }
+
+    @Test
+    void roundTripOnAnotherNodeEndsTheWaitPromptly() {
+        shard.joinSpectators(shard.gatewayA, 1);
+        openQuestionAndAnswer();
+        other.session.onClosed(true);
+        fastest.session.onClosed(false);
+        shard.advanceMillis(8400);
+
+        assertThat(shard.getJudgedRuling(1)).isNotNull();
+    }
+
     @Test
     void waitStopsWhileEveryNodeDrains() {
         shard.joinSpectators(shard.gatewayA, 1);

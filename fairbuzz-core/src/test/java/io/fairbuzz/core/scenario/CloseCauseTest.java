@@ -154,6 +154,20 @@ class CloseCauseTest {
     }
 
     @Test
+    void playerIsAwaitedIfAProxyStopsAgainAfterItsOnlyOtherPlayerReloads() {
+        openQuestionAndAnswer();
+        fastest.session.onGoingAway();
+        other.session.onGoingAway();
+        shard.advanceMillis(1000);
+        TestConnection reloaded = joinNewSession("other");
+        shard.advanceMillis(1000);
+        reloaded.session.onGoingAway();
+        shard.advanceMillis(30_000);
+
+        assertWinAfterRejoin();
+    }
+
+    @Test
     void reloadAfterAReconnectDoesNotExplainAMassDisconnect() {
         openQuestionAndAnswer();
         fastest.session.onGoingAway();

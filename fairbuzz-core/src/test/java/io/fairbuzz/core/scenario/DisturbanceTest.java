@@ -60,14 +60,17 @@ class DisturbanceTest {
         assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));
     }
 
-    @Test
-    void roomWaitsWhileEveryRemainingConnectionIsAway() {
-        shard.joinSpectators(shard.gatewayB, 1).getFirst().scriptDelayMillis = 600_000;
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 7900})
+    void roomWaitsWhileEveryRemainingConnectionIsAwayAndStalled(int stallAtMillis) {
+        TestConnection spectator = shard.joinSpectators(shard.gatewayB, 1).getFirst();
+        spectator.scriptDelayMillis = 600_000;
         shard.advanceMillis(10_000);
         openQuestionAndAnswer();
         fastest.session.onClosed(false);
-        shard.advanceMillis(2000);
+        shard.advanceMillis(stallAtMillis);
         other.session.onClosed(true);
+        spectator.silent = true;
         shard.advanceMillis(12_000);
 
         assertWinOn(shard.joinPlayer(shard.gatewayB, "fastest"));

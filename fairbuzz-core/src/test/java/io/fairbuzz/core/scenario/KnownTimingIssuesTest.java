@@ -3,6 +3,7 @@ package io.fairbuzz.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.QuestionSettings;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -123,49 +124,6 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
     }
 
-    /** Without a client that is heard, the server observes the same as during the stall of a proxy. */
-    @Test
-    void questionHasAWinnerIfTheOthersLeaveWhileASilentPlayerIsAwaited() {
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        player.silent = true;
-        shard.advanceMillis(7500);
-        slower.session.onClosed(true);
-        shard.advanceMillis(57_000);
-
-        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
-        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
-    }
-
-    /** The server observes the same as after the stop of those two players' proxy. */
-    @Test
-    void questionHasAWinnerIfTheOthersLeaveAfterTwoPagesCloseAtOnce() {
-        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        player.session.onGoingAway();
-        neighbor.session.onGoingAway();
-        shard.advanceMillis(8000);
-        slower.session.onClosed(true);
-        shard.advanceMillis(56_000);
-
-        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
-        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
-    }
-
-    /** The server observes the same as when one page closes, and the other reloads and then closes. */
-    @Test
-    void playerIsAwaitedIfAProxyStopsAgainAfterItsOnlyOtherPlayerReloads() {
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        player.session.onGoingAway();
-        slower.session.onGoingAway();
-        shard.advanceMillis(1000);
-        TestConnection reloaded = shard.joinPlayer(shard.gatewayB, "slower", "session-2");
-        shard.advanceMillis(1000);
-        reloaded.session.onGoingAway();
-        shard.advanceMillis(30_000);
-
-        expectFailure(() -> assertThat(shard.getJudgedRuling(1)).isNull());
-    }
-
     /** The server observes the same as when a proxy stops, and one of its two players reloads through another. */
     @Test
     void pageThatClosesDuringAnotherPagesReloadIsAwaitedForOneJoin() {
@@ -193,16 +151,32 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(slower.ruling).isNotNull());
     }
 
-    /** No reply is overdue yet when the wait ends. */
+    /** The server observes the same as during the stall of a proxy. */
     @Test
-    void playerIsAwaitedIfEveryNodeStallsJustBeforeTheAllowanceEnds() {
+    void questionHasAWinnerIfTheLastConnectionOfTheShardFallsSilent() {
         TestConnection slower = openQuestionWithSlowerAnswer();
-        player.session.onClosed(false);
-        shard.advanceMillis(8000);
-        slower.silent = true;
-        shard.advanceMillis(3000);
+        slower.session.onClosed(true);
+        shard.advanceMillis(100);
+        player.silent = true;
+        shard.advanceMillis(64_000);
 
-        expectFailure(() -> assertThat(slower.ruling).isNull());
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
+    /** A node of release 0.3.0 could not read the record of a session's end. */
+    @Test
+    void pagesThatClosedBeforeAFailoverDuringTheUpgradeAreAwaitedForAtMostTwoAllowances() {
+        shard.protocolVersion = NodeProtocol.VERSION_3;
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onPlannedClose(false);
+        neighbor.session.onPlannedClose(false);
+        shard.advanceMillis(500);
+        shard.failOver();
+        shard.advanceMillis(25_000);
+
+        expectFailure(() -> assertThat(slower.ruling).isNotNull());
     }
 
     private TestConnection openQuestionWithSlowerAnswer() {

@@ -1,0 +1,125 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.gateway.PlayerSession;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** That no client is heard stops a wait, unless the last one has departed. */
+class DepartureTest {
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection missing = shard.joinPlayer(shard.gatewayB, "missing");
+    final TestConnection other = shard.joinPlayer(shard.gatewayA, "other");
+
+    DepartureTest() {
+        shard.advanceMillis(5000);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(100);
+    }
+
+    static Stream<Named<Consumer<PlayerSession>>> listDepartures() {
+        return Stream.of(
+                Named.of("leave", session -> session.onClosed(true)),
+                Named.of("4005", session -> session.onPlannedClose(false)),
+                Named.of("1000", PlayerSession::onNormalClose));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDepartures")
+    void lostPlayerIsAwaitedForOneAllowanceIfTheOthersDepart(Consumer<PlayerSession> departure) {
+        missing.session.onClosed(false);
+        shard.advanceMillis(1000);
+        departure.accept(other.session);
+        shard.advanceMillis(7100);
+        assertThat(shard.getJudgedRuling(1)).isNull();
+
+        assertOtherWinsWithin(400);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDepartures")
+    void silentPlayerLeavesAWinnerIfTheOthersDepart(Consumer<PlayerSession> departure) {
+        missing.silent = true;
+        shard.advanceMillis(2000);
+        departure.accept(other.session);
+
+        assertOtherWinsWithin(16_000);
+    }
+
+    @Test
+    void massDisconnectLeavesAWinnerIfTheOthersLeave() {
+        shard.joinPlayer(shard.gatewayB, "neighbor").session.onGoingAway();
+        missing.session.onGoingAway();
+        shard.advanceMillis(8000);
+        assertThat(other.ruling).isNull();
+        other.session.onClosed(true);
+
+        assertOtherWinsWithin(9000);
+    }
+
+    @Test
+    void frozenPageShowsThatThePathWorks() {
+        other.scriptDelayMillis = 600_000;
+        missing.session.onClosed(false);
+
+        assertOtherWinsWithin(16_400);
+    }
+
+    @Test
+    void lossAfterADepartureStopsTheWait() {
+        other.session.onClosed(true);
+        shard.advanceMillis(50);
+        missing.session.onClosed(false);
+
+        assertWaitHasStopped();
+    }
+
+    @Test
+    void leaveThatIsReplayedAfterALaterLossExplainsNothing() {
+        shard.commitsHeld = true;
+        other.session.onClosed(true);
+        shard.advanceMillis(50);
+        missing.session.onClosed(false);
+        shard.advanceMillis(1000);
+        shard.failOver();
+
+        assertWaitHasStopped();
+    }
+
+    @Test
+    void normalCloseDuringTheStopOfAProxyExplainsNothing() {
+        missing.session.onClosed(false);
+        shard.advanceMillis(300);
+        other.session.onNormalClose();
+
+        assertWaitHasStopped();
+    }
+
+    @Test
+    void leaveDuringAStallOfTheDownlinkExplainsNothing() {
+        missing.session.onClosed(false);
+        other.silent = true;
+        shard.advanceMillis(3000);
+        other.session.onClosed(true);
+
+        assertWaitHasStopped();
+    }
+
+    private void assertOtherWinsWithin(int durationMillis) {
+        shard.advanceMillis(durationMillis);
+        assertThat(shard.getJudgedRuling(1)).isNotNull();
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
+    }
+
+    private void assertWaitHasStopped() {
+        shard.advanceMillis(50_000);
+        assertThat(shard.getJudgedRuling(1)).isNull();
+    }
+}
