@@ -216,6 +216,21 @@ class BlockedJoinTest {
     }
 
     @Test
+    void stallOfEveryReplicaStopsTheWaitAlthoughAnotherNodeHearsClients() {
+        shard.gatewaysAreReplicas = false;
+        shard.joinSpectators(shard.gatewayA, 1);
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayB, "neighbor");
+        openQuestionAndAnswer();
+        neighbor.sendAnswer(450);
+        fastest.session.onClosed(false);
+        other.silent = true;
+        neighbor.silent = true;
+        shard.advanceMillis(20_000);
+
+        assertWinAfterRejoin();
+    }
+
+    @Test
     void roundTripOnAnotherNodeEndsTheWaitPromptly() {
         shard.joinSpectators(shard.gatewayA, 1);
         openQuestionAndAnswer();

@@ -46,6 +46,7 @@ final class ShardFixture implements ReplicaEnvironment {
     Consumer<byte[]> commitListener = _ -> {};
     boolean deposedPaused;
     boolean peerUnresponsive;
+    boolean gatewaysAreReplicas = true;
     boolean quorumResponsive = true;
     List<String> silentReplicas = List.of();
     int maxSeatCount = Integer.MAX_VALUE;
@@ -315,6 +316,11 @@ final class ShardFixture implements ReplicaEnvironment {
             var decoded = ReplicaPacket.read(new BinaryReader(packet.encode()));
             gateway.inbox.add(() -> gateway.core.receivePacket(fromNodeId, 0, decoded));
         }
+    }
+
+    @Override
+    public boolean isOtherReplica(String nodeId) {
+        return gatewaysAreReplicas;
     }
 
     @Override
