@@ -21,7 +21,8 @@ Take two histories. In one, every client exits. In the other, a proxy stops, or 
 down. The nodes read the same frames and resets at the same times, and then nothing. Any rule that names a winner in the first history
 names the slower player in the second. So only "no winner" is never wrong.
 
-Two ways to shrink the first history were considered:
+Two ways to shrink the first history were rejected here. Later fixes adopted [the first](closed-pages-counted-as-a-proxy.md), and
+[the second](departures-stop-the-wait.md) with the times of reading:
 
 - **The SDK closes with 4005 on `pagehide`.** Chromium then sends 4005 for a closed tab, a reload and a navigation, but 1001 when it quits. Firefox
   sends it for a closed tab and when it quits, but 1001 otherwise. So 1001 stays ambiguous, and Chromium's reloads would lose their 4.6 s.

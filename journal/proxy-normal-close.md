@@ -34,3 +34,9 @@ in 8 of 8 rooms. `explicit_leave` removes that for current clients.
 
 For the others, keeping such a seat while a question awaits it was tried and undone. After the last two players had really left, no client
 was heard, so the wait never ended, and a host that opened questions back to back stalled for over 10 minutes.
+
+## A threshold of one
+
+Doubting every 1000 without the reason was tried again, and does keep the seat after a proxy's single close. But 0.3.0 documents that frame as
+the way to leave. Each such leave then kept its seat for 8 s, and was no [departure](departures-stop-the-wait.md), so two cases of
+`DepartureTest` got no ruling. It was undone: it breaks every leave of those clients to cover an unusual proxy.

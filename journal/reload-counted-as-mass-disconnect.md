@@ -22,5 +22,9 @@ the last has joined, that player loses. The nodes observe the same as when one p
 **Tried and undone.** Awaiting the remaining member for only one join ruled the first event after 7.1 s. But it named the slower
 player after a single stop of a proxy, if the rival reloaded through another. So that wait of 17 s stays, as an expected failure.
 
-**Still open**, in `KnownTimingIssuesTest`: there is no winner if all other players leave or freeze while a silent player, or two whose pages closed
-together, are awaited. The nodes then hear no client, as during a proxy's outage.
+## The cost removed
+
+The rule for the one remaining member is gone, because [departures](departures-stop-the-wait.md) now give that question its winner, and
+[current pages say that they close](closed-pages-counted-as-a-proxy.md). A new session only clears the player's own flag.
+Test: `CloseCauseTest.playerIsAwaitedIfAProxyStopsAgainAfterItsOnlyOtherPlayerReloads`. If the last page then closes with 1001, the
+question has no winner, where it could have had the wrong one.

@@ -19,3 +19,7 @@ histories: the proxy resets a slow player and their neighbors, or that player ha
 A rule that waits in the first lets clients with two tokens hold a room in the second, until the wall-time limit takes its winner.
 Naming the player in the URL does not help, because that player could then do so alone. The wait therefore ends after two allowances,
 and a later answer is reported as a `late_winner`.
+
+**Tried and undone.** A member of a mass disconnect who was still missing got one more join after each further one, for up to 40 s. In a
+scenario with two tokens that reset their own connections every 400 ms, an unrelated lost player then held a question for 42 s instead
+of 16.4 s. With a third token as that player, the question ended after 65 s without a winner, instead of 22.8 s with one.

@@ -17,3 +17,6 @@ Until a proxy passes a connection on, no node gets a byte of it. So a player who
 the nodes the same inputs, and any rule awaits both equally long. Each finite wait loses to a longer delay. Without a limit, or
 without a winner at the limit, one player could void any question by pulling a cable. Only evidence that a player cannot produce
 may lengthen the wait: a node's fault, [an unresponsive node](single-url-frozen-node.md#without-a-probe), or the silence of all clients.
+
+A probe could be such evidence: a node would dial its own public URL, or ask a connected client to. It was not built. A node often cannot reach
+that URL, a client could hold rooms by not complying, and neither sees a delay that hits only some connections.

@@ -13,6 +13,4 @@
 - **Cost:** A vanished player holds one question for about 12 s instead of 8, or 17 instead of 13 in a silence of many. In
   `fairness policies` on `mobile_handoffs`, the mean wait is 831 ms and the p99 11,419 ms, against 726 and 9,601 ms
   [before](silent-connections.md). The median stays at 85 ms.
-- **Still open:** A node with few connections needs seconds to notice a stall, so one that begins at the end of a wait does not stop it.
-  `KnownTimingIssuesTest.playerIsAwaitedIfEveryNodeStallsJustBeforeTheAllowanceEnds` has it. A wait would have to end only after
-  some node has completed a later round trip; that was not tried.
+- **Later:** A stall that [begins at the end of a wait](stall-at-the-end-of-a-wait.md) stops it too.

@@ -168,6 +168,17 @@ test('a closed page is awaited only until its ordinary deadline', async ({ room,
   await ada.page.goto('about:blank');
   await room.waitForRuling();
   expect(ada.sentMessages.map(({ type }) => type)).not.toContain('pass');
-  // Without close code 1001, the wait is a reconnect allowance of 8.2 s.
+  // Without close code 4005 or 1001, the wait is a reconnect allowance of 8.2 s.
   expect(performance.now() - openedAtMs).toBeLessThan(7000);
+});
+
+test('pages that close together leave a winner', async ({ room, joinPlayer, browserName }) => {
+  test.skip(browserName === 'firefox', 'Firefox closes with 1001 before pagehide');
+  const [ada, bo] = [await joinPlayer('ada'), await joinPlayer('bo')];
+  await room.openQuestion({ answer_window_ms: 10_000 });
+  await ada.tapButton('Buzz');
+  await expect(ada.outcome).toContainText('Answer saved');
+  await Promise.all([ada, bo].map(({ page }) => page.goto('about:blank')));
+
+  expect((await room.waitForRuling()).winner).toBe('ada');
 });

@@ -1,0 +1,16 @@
+# Two closed pages counted as a proxy's stop
+
+- **Found by:** A model tester of small games, on real processes.
+- **Symptom:** Two pages that closed within 500 ms held a question for 17 s instead of 5, or for 50 s if a restart followed. If they were
+  the shard's last, it had no winner.
+- **Cause:** A browser closes with 1001, [like a proxy](proxy-going-away.md), so the primary had to guess from the number of closes.
+- **Fix:** The SDK closes with 4005 on `pagehide`. A page that returns from the back/forward cache reconnects with its session.
+  Chromium sent 4005 for a closed tab, a reload and a navigation.
+- **Tests:** `pagehide closes with 4005…` in `sessions.test.js`, and `pages that close together leave a winner` in `sessions.spec.js`.
+  On real processes, two closes took 5.1 s.
+- **Cost:** A reloading page is awaited until its ordinary deadline, as in 0.3.0, and no longer for at least 4.6 s.
+- **Still open:** The SDK of 0.3.0 sends 1001, and so did Firefox in all three cases. A frame from `beforeunload` reached the node before
+  Firefox's reloads and navigations, but not before a closed tab, and that event can be cancelled. So it is not used.
+- **Still open during the upgrade:** A node of 0.3.0 cannot read `MarkSessionEnd`, so a new primary takes closed pages for players whom the
+  failover disconnected, and awaits them for up to 50 s. The only record that could carry the fact marks the player as away, which would drop a
+  reloading player from the question. Not extending the wait would bring back [a wrong winner](slow-proxy-after-node-fault.md).
