@@ -120,6 +120,8 @@ class MutationTest {
         }
     }
 
+    private record Seeds(String methodName, int count) {}
+
     @TempDir
     Path classDirectory;
 
@@ -128,16 +130,19 @@ class MutationTest {
     void mutationViolatesItsPromise(Mutation mutation) throws IOException, ReflectiveOperationException {
         compileMutation(mutation);
         Pattern expectedViolation = Pattern.compile(mutation.expectedViolationPattern);
-        // Few random faults outlast the reconnect budget.
-        boolean needsOutage = mutation == Mutation.NEVER_STOP_THE_CLOCK;
-        int seedCount = needsOutage ? SimulationTest.CLIENT_OUTAGE_SEED_COUNT : SimulationTest.DEFAULT_SEED_COUNT;
+        Seeds seeds = switch (mutation) {
+            // Few random faults outlast the reconnect budget, or delay a prompt by more than a winner's margin.
+            case NEVER_STOP_THE_CLOCK -> new Seeds("runClientOutage", SimulationTest.CLIENT_OUTAGE_SEED_COUNT);
+            case IGNORE_PROMPT_DELAY -> new Seeds("runPromptDelays", SimulationTest.PROMPT_DELAY_SEED_COUNT);
+            default -> new Seeds("runSeed", SimulationTest.DEFAULT_SEED_COUNT);
+        };
 
         try (URLClassLoader loader = createClassLoader()) {
             Method runSeed = loader.loadClass(Simulation.class.getName())
-                    .getDeclaredMethod(needsOutage ? "runClientOutage" : "runSeed", long.class, boolean.class);
+                    .getDeclaredMethod(seeds.methodName(), long.class, boolean.class);
             runSeed.setAccessible(true);
             long seed = 0;
-            while (seed < seedCount
+            while (seed < seeds.count()
                     && !expectedViolation
                             .matcher(runSeed.invoke(null, seed, false).toString())
                             .find()) {
@@ -145,7 +150,7 @@ class MutationTest {
             }
             assertThat(seed)
                     .as("the first seed that violates %s", expectedViolation)
-                    .isLessThan(seedCount);
+                    .isLessThan(seeds.count());
             System.out.println(mutation + " fails at seed " + seed);
         }
     }

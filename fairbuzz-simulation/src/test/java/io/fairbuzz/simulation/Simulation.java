@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** One run: rooms play under faults, the faults end, and then the service must finish everything that it owes. */
 final class Simulation {
@@ -14,6 +15,9 @@ final class Simulation {
 
     /** Longer than any wait on a running clock, and shorter than the wall-time limit. */
     private static final long CLIENT_OUTAGE_MICROS = 30_000_000;
+
+    /** Too short for the loss of a stream. */
+    private static final long PROMPT_DELAY_MICROS = 1_200_000;
 
     /** Longer than a withheld answer or a retry is delayed, plus its reply. */
     private static final long DRAIN_MICROS = 13_000_000;
@@ -27,12 +31,13 @@ final class Simulation {
     private final List<RoomRecorder> rooms = new ArrayList<>();
     private final List<SimulatedHost> hosts = new ArrayList<>();
 
-    private Simulation(Simulator simulator, boolean clientOutage) {
+    /** Faults are drawn if {@code script} is null. */
+    private Simulation(Simulator simulator, Consumer<FaultInjector> script) {
         this.simulator = simulator;
         cluster = new Cluster(simulator);
-        injector = new FaultInjector(cluster, FAULT_PHASE_MICROS, clientOutage);
-        if (clientOutage) {
-            injector.armClientOutage(CLIENT_OUTAGE_MICROS);
+        injector = new FaultInjector(cluster, FAULT_PHASE_MICROS, script != null);
+        if (script != null) {
+            script.accept(injector);
         }
         simulator.traceEvent(() -> injector.profile + " with members " + cluster.membersByShard);
         for (int remaining = simulator.random.nextInt(1, 4); remaining > 0; remaining--) {
@@ -41,19 +46,24 @@ final class Simulation {
     }
 
     static Result runSeed(long seed, boolean tracing) {
-        return runSimulation(seed, tracing, false);
+        return runSimulation(seed, tracing, null);
     }
 
     /** Runs the players of {@code seed} under one fault, which only a stopped clock lets their answers survive. */
     static Result runClientOutage(long seed, boolean tracing) {
-        return runSimulation(seed, tracing, true);
+        return runSimulation(seed, tracing, injector -> injector.armClientOutage(CLIENT_OUTAGE_MICROS));
     }
 
-    private static Result runSimulation(long seed, boolean tracing, boolean clientOutage) {
+    /** Runs the players of {@code seed} while prompts reach the gateways at different times. */
+    static Result runPromptDelays(long seed, boolean tracing) {
+        return runSimulation(seed, tracing, injector -> injector.armPromptDelays(PROMPT_DELAY_MICROS));
+    }
+
+    private static Result runSimulation(long seed, boolean tracing, Consumer<FaultInjector> script) {
         Simulator simulator = new Simulator(seed, tracing);
         Check.Violation violation = null;
         try {
-            new Simulation(simulator, clientOutage).runPhases();
+            new Simulation(simulator, script).runPhases();
         } catch (RuntimeException exception) {
             simulator.traceEvent(() -> exception + " at " + Arrays.toString(exception.getStackTrace()));
             violation = exception instanceof Check.Violation failed

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     static final int DEFAULT_SEED_COUNT = 200;
     static final int CLIENT_OUTAGE_SEED_COUNT = 5;
+    static final int PROMPT_DELAY_SEED_COUNT = 10;
 
     private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
     private static final long SEED_COUNT = Long.getLong("simulation.count", DEFAULT_SEED_COUNT);
@@ -38,6 +39,13 @@ class SimulationTest {
 
             assertThat(result.violation()).isNull();
             assertThat(result.counters()).doesNotContainKey("history.WALL_TIME_LIMIT_RULINGS");
+        }
+    }
+
+    @Test
+    void delayedPromptsBreakNoPromise() {
+        for (long seed = 0; seed < PROMPT_DELAY_SEED_COUNT; seed++) {
+            assertThat(Simulation.runPromptDelays(seed, false).violation()).isNull();
         }
     }
 
