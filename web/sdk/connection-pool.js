@@ -28,6 +28,8 @@ const REPLY_TIMEOUT_MS = 1500;
 const MAX_REPLY_TIMEOUT_DOUBLINGS = 3;
 const STANDBY_INTERVAL_MS = 5000;
 const SLOW_HANDSHAKE_MS = 600;
+/** From the last frame. Covers the detection of a loss and the longest reconnect allowance. */
+const LEAVE_TIMEOUT_MS = 15_000;
 
 const CLOSE_CODE_LEAVE = 1000;
 const CLOSE_CODE_TOO_LARGE = 1009;
@@ -56,6 +58,7 @@ const REMOVAL_REASONS = ['removed', 'banned', 'room_closed'];
 export class ConnectionPool {
   /** @type {ConnectionState} */
   state = 'connecting';
+  /** After the session has ended, the policy continues only to deliver its leave. */
   isStopped = false;
   closeReason = '';
   /** @type {Connection[]} Oldest first. Replaced, not mutated, so a loop may discard its elements. */
@@ -77,6 +80,7 @@ export class ConnectionPool {
   #staggerEndMs = 0;
   #nextDialAtMs = -Infinity;
   #nextStandbyAtMs = -Infinity;
+  #leaveDeadlineMs = -Infinity;
   #lastCheckAtMs = performance.now();
   #checkTimer = setInterval(() => {
     this.#applyPolicy();
@@ -116,13 +120,27 @@ export class ConnectionPool {
 
   /** @param {FinalState} state */
   stop(state) {
-    if (this.isStopped) return;
+    const wasStopped = this.isStopped;
     this.isStopped = true;
+    if (state === 'left') this.#leaveIfDue();
+    else this.#close(wasStopped ? CLOSE_CODE_LEAVE : CLOSE_CODE_SESSION_ENDED);
+    if (!wasStopped) this.#setState(state);
+  }
+
+  #leaveIfDue() {
+    if (this.#isConnected() || performance.now() >= this.#leaveDeadlineMs) this.#close(CLOSE_CODE_LEAVE);
+  }
+
+  #isConnected() {
+    return this.#connections.some((connection) => connection.isWelcomed && !this.#isOverdue(connection));
+  }
+
+  /** @param {number} code */
+  #close(code) {
     clearInterval(this.#checkTimer);
     clearTimeout(this.#dialTimer);
     this.#abortController.abort();
-    this.#closeConnections(() => true, state === 'left' ? CLOSE_CODE_LEAVE : CLOSE_CODE_SESSION_ENDED);
-    this.#setState(state);
+    this.#closeConnections(() => true, code);
   }
 
   #reconnect() {
@@ -136,8 +154,9 @@ export class ConnectionPool {
 
   /** Runs after every event and timer. */
   #applyPolicy() {
-    if (this.state === 'connecting' && this.#listener.isReplaced()) this.stop('replaced');
-    if (this.isStopped) return;
+    if (this.state === 'left') this.#leaveIfDue();
+    if (['connecting', 'left'].includes(this.state) && this.#listener.isReplaced()) this.stop('replaced');
+    if (this.#abortController.signal.aborted) return;
     const healthyCount = this.#listHealthyConnections().length;
     if (healthyCount === 0 && !this.#isRecovering) {
       this.#isRecovering = true;
@@ -148,7 +167,7 @@ export class ConnectionPool {
     if (this.#isRecovering || (healthyCount === 1 && this.#usesStandby())) this.#dialDueEndpoint();
     if (this.isStopped) return;
 
-    if (this.#connections.some((connection) => connection.isWelcomed && !this.#isOverdue(connection))) {
+    if (this.#isConnected()) {
       this.#setState('connected');
     } else if (this.state === 'connected') {
       this.#setState('reconnecting');
@@ -274,7 +293,8 @@ export class ConnectionPool {
   #handleMessage(connection, message) {
     if (message.type === 'welcome') this.#handleWelcome(connection, message);
     if (message.type === 'move') this.#handleMove(connection, message.endpoints);
-    if (connection.isWelcomed && !this.#isOverdue(connection)) this.#setState('connected');
+    if (connection.isWelcomed) this.#leaveDeadlineMs = performance.now() + LEAVE_TIMEOUT_MS;
+    if (!this.isStopped && connection.isWelcomed && !this.#isOverdue(connection)) this.#setState('connected');
     if (!this.isStopped) this.#listener.onMessage(message);
     if (!this.#listener.isSettled()) this.#clearPings();
     else if (message.type === 'ping') this.#closeSurplusConnections(connection);

@@ -8,6 +8,8 @@ import io.fairbuzz.protocol.player.ClientMessage.Answer;
 import io.fairbuzz.protocol.player.ClientMessage.Pass;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
+import io.fairbuzz.protocol.player.ServerMessageCodec;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -222,8 +224,33 @@ class PlayerSessionTest implements PlayerListener {
     void onlyLeavingGivesUpTheSeat() {
         session.reconnect();
         session.leaveRoom();
+        environment.connections.get(1).completeHandshake();
+        environment
+                .connections
+                .get(1)
+                .listener
+                .onMessage(new ServerMessage.Welcome("room", "ana", List.of(), null, false));
         session.reconnect();
         assertThat(environment.outputs).endsWith("0 < close c1 keep", "0 < dial c2 a", "0 < close c2 leave");
+    }
+
+    @Test
+    void leaveWithoutAConnectionEndsAtItsTimeout() {
+        session.reconnect();
+        session.leaveRoom();
+        environment.advanceMillis(60_000);
+        assertThat(environment.outputs).last().asString().matches("15000 < close c\\d+ leave");
+        assertThat(events).isEmpty();
+    }
+
+    @Test
+    void passOfAnEarlierSessionIsFinal() throws Exception {
+        byte[] frame = """
+                {"type":"prompt","question":1,"stamp":"first","prompt":1,"answer_window_ms":600,"passed":true}""".getBytes(StandardCharsets.UTF_8);
+        first.listener.onMessage(ServerMessageCodec.decode(frame, 0, frame.length));
+        assertThat(session.submitAnswer(1, null)).isFalse();
+        environment.advanceMillis(700);
+        assertThat(first.listSubmissions()).isEmpty();
     }
 
     @Override

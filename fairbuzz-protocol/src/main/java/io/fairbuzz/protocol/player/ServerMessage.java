@@ -32,10 +32,27 @@ public sealed interface ServerMessage {
      *
      * @param promptJson the host's prompt, as JSON text
      * @param elapsedMicros added to the reaction time; 0 is omitted from the frame
+     * @param passed whether an earlier session of the player has passed, which is final
      */
     record Prompt(
-            int question, String stamp, String promptJson, int answerWindowMillis, long elapsedMicros, boolean eligible)
-            implements ServerMessage {}
+            int question,
+            String stamp,
+            String promptJson,
+            int answerWindowMillis,
+            long elapsedMicros,
+            boolean eligible,
+            boolean passed)
+            implements ServerMessage {
+        public Prompt(
+                int question,
+                String stamp,
+                String promptJson,
+                int answerWindowMillis,
+                long elapsedMicros,
+                boolean eligible) {
+            this(question, stamp, promptJson, answerWindowMillis, elapsedMicros, eligible, false);
+        }
+    }
 
     record Cutoff(int question, long cutoffMicros) implements ServerMessage {}
 

@@ -62,6 +62,7 @@ class PlayerCodecTest {
                 new ServerMessage.Prompt(question, text, json, 100, micros, true),
                 new ServerMessage.Prompt(question, text, "{\"a\": [1.50, " + json + "]}", 100, 0, false),
                 new ServerMessage.Prompt(question, text, "null", 100, 0, true),
+                new ServerMessage.Prompt(question, text, json, 100, micros, true, true),
                 new ServerMessage.Prompt(question, text, "1e400", 100, 0, true),
                 new ServerMessage.Cutoff(question, micros),
                 new ServerMessage.Receipt(question, micros),
