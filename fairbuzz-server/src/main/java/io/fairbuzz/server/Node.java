@@ -1,5 +1,6 @@
 package io.fairbuzz.server;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.server.api.EndpointSelector;
 import io.fairbuzz.server.api.HostApi;
@@ -25,7 +26,7 @@ import io.fairbuzz.server.metrics.LogSyncMeter;
 import io.fairbuzz.server.metrics.NodeMetrics;
 import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
-import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.shard.RoomClaimMigrator;
 import io.fairbuzz.server.shard.RoomEraser;
 import io.fairbuzz.server.shard.RosterMigrator;
 import io.fairbuzz.server.shard.RoutingShardClient;
@@ -156,8 +157,10 @@ public final class Node implements AutoCloseable {
         cluster.addChangeListener(() -> directoryLock.raiseFormat(cluster.getProtocolVersion()));
         identity.verifyDirectory();
         ControlClient control = new ControlClient(clusterConfig, transport, cluster);
-        ReplicationService replication =
+        RaftReplicationService replication =
                 addComponent(new RaftReplicationService(transport, replicationOptions, meters));
+        // An earlier release would ignore the reset, and take the log for complete.
+        replication.setResetListener(() -> directoryLock.raiseFormat(NodeProtocol.VERSION_4));
 
         StreamRouter router = new StreamRouter(transport, cluster);
         CompletableFuture<ClientPort> openClientPort = new CompletableFuture<>();
@@ -176,6 +179,7 @@ public final class Node implements AutoCloseable {
                         nodeId -> transport.send(nodeId, MessageType.PRECONNECT, new byte[0])))
                 .start();
         addComponent(new RosterMigrator(shards, cluster, shardClient, config.nodeId()));
+        addComponent(new RoomClaimMigrator(cluster, shardClient)).startPolling(shards, config.nodeId());
         addComponent(new RoomEraser(shards, cluster, shardClient, erasureInterval, meters));
 
         NodeHealth health = new NodeHealth(

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -60,10 +61,8 @@ final class BackupExporter {
             throw new IOException("the cluster has no shards yet");
         }
         boolean usesCheckpoints = usesCheckpoints(status);
-        BackupFile.Index index = new BackupFile.Index(
-                usesCheckpoints ? BackupFile.FORMAT_VERSION : 1,
-                new TreeMap<>(),
-                usesCheckpoints ? client.listSigningKeyIds().getFirst() : null);
+        Map<Integer, Integer> pageCounts = new TreeMap<>();
+        String signingKeyId = usesCheckpoints ? client.listSigningKeyIds().getFirst() : null;
         DurableFiles.createFile(file, partialFile -> {
             try (ZipOutputStream zip =
                     new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
@@ -72,13 +71,30 @@ final class BackupExporter {
                 // Descending order therefore saves each room's key.
                 for (ClusterStatus.ShardStatus shard : status.shards().reversed()) {
                     Long checkpointId = usesCheckpoints ? client.createCheckpoint(shard.shard()) : null;
-                    index.pageCounts().put(shard.shard(), saveShard(shard.shard(), checkpointId, zip));
+                    pageCounts.put(shard.shard(), saveShard(shard.shard(), checkpointId, zip));
                 }
                 zip.putNextEntry(new ZipEntry(BackupFile.INDEX_ENTRY));
-                zip.write(ClusterJson.encodeValue(index));
+                zip.write(ClusterJson.encodeValue(
+                        new BackupFile.Index(readFormatVersion(status), pageCounts, signingKeyId)));
             }
         });
         return status.shards().size();
+    }
+
+    /** Returns the first version whose readers know every exported value. An upgrade may have ended since {@code startStatus}. */
+    private int readFormatVersion(ClusterStatus startStatus) throws IOException {
+        if (!usesCheckpoints(startStatus)) {
+            return 1;
+        }
+        try {
+            return startStatus.protocolVersion() >= NodeProtocol.VERSION_4
+                            || client.waitForCurrentStatus().protocolVersion() >= NodeProtocol.VERSION_4
+                    ? BackupFile.FORMAT_VERSION
+                    : 2;
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new IOException("the backup was interrupted", exception);
+        }
     }
 
     private int saveShard(int shard, @Nullable Long checkpointId, ZipOutputStream zip) throws IOException {

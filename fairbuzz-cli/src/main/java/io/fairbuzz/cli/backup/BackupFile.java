@@ -3,8 +3,8 @@ package io.fairbuzz.cli.backup;
 import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.codec.Sha256;
+import io.fairbuzz.core.model.HistoryOffsets;
 import io.fairbuzz.protocol.cluster.ClusterJson;
-import io.fairbuzz.server.config.ClusterConfig;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +12,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -28,17 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A backup: a ZIP file with {@code backup.json} and the {@link BackupPage}s {@code shard-<shard>/<page>}. */
 public final class BackupFile implements Closeable {
-    /** Version 1 was read without checkpoints. */
-    static final int FORMAT_VERSION = 2;
+    /** Version 1 was read without checkpoints. Version 3 may hold values of protocol version 4. */
+    static final int FORMAT_VERSION = 3;
 
     static final String INDEX_ENTRY = "backup.json";
-    /** The original cluster may have created shards after the backup; their IDs stay unused. */
-    private static final int RESERVED_SHARD_COUNT = 10_000;
-
-    private static final int OFFSET_CYCLE_SECONDS = 10_000_000;
-
-    private static final Instant SHARD_ID_EPOCH = Instant.parse("2025-01-01T00:00:00Z");
-
     /** {@code pageCounts} is by shard ID. {@code signingKeyId} names the key that signed the cluster's certificates; null in version 1. */
     record Index(
             int formatVersion,
@@ -74,21 +66,13 @@ public final class BackupFile implements Closeable {
         }
     }
 
-    /**
-     * Returns an ID above those of the original cluster and of every earlier restore, of which the backup knows nothing. It counts
-     * seconds, because no cluster lastingly creates a shard in each. If {@code maxShardId} is ahead of the clock, the seconds count
-     * from it, in cycles of {@link #OFFSET_CYCLE_SECONDS}.
-     */
+    /** Returns an ID above those of the original cluster and of every earlier restore, of which the backup knows nothing. */
     static int computeFirstShardId(int maxShardId, Instant now) {
-        long elapsedSeconds = Duration.between(SHARD_ID_EPOCH, now).toSeconds();
-        if (elapsedSeconds < 0 || elapsedSeconds > ClusterConfig.MAX_FIRST_SHARD_ID) {
+        if (!HistoryOffsets.isValidTime(now.toEpochMilli())) {
             throw new IllegalArgumentException(
                     "a restore derives its shard IDs from this machine's clock, which is wrong: now=" + now);
         }
-        return (int)
-                (elapsedSeconds > maxShardId
-                        ? elapsedSeconds
-                        : maxShardId + RESERVED_SHARD_COUNT + elapsedSeconds % OFFSET_CYCLE_SECONDS);
+        return HistoryOffsets.computeNextShardId(maxShardId, now.toEpochMilli());
     }
 
     Path getPath() {
@@ -109,9 +93,9 @@ public final class BackupFile implements Closeable {
         return index.signingKeyId();
     }
 
-    /** For format 1, whose releases left {@link #RESERVED_SHARD_COUNT} IDs unused after the shards that they restored. */
+    /** For format 1, whose releases left {@link HistoryOffsets#RESERVED_SHARD_COUNT} IDs unused after the shards that they restored. */
     boolean isRestoredShard(int shard) {
-        return Collections.max(index.pageCounts().keySet()) >= shard + RESERVED_SHARD_COUNT;
+        return Collections.max(index.pageCounts().keySet()) >= shard + HistoryOffsets.RESERVED_SHARD_COUNT;
     }
 
     BackupPage readPage(int shard, int page) throws IOException {

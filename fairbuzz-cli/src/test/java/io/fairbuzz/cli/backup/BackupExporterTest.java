@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +23,14 @@ class BackupExporterTest {
 
     @Test
     void startsOverWhenTheProtocolVersionRises(@TempDir Path directory) throws Exception {
+        saveBackup(directory);
+
+        try (var backup = new BackupFile(directory.resolve("backup"))) {
+            assertThat(backup.isFromCheckpoints()).isTrue();
+        }
+    }
+
+    private void saveBackup(Path directory) throws Exception {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serveRequest);
         server.start();
@@ -31,9 +40,18 @@ class BackupExporterTest {
         } finally {
             server.stop(0);
         }
+    }
 
-        try (var backup = new BackupFile(directory.resolve("backup"))) {
-            assertThat(backup.isFromCheckpoints()).isTrue();
+    @Test
+    void backupDuringTheEndOfAnUpgradeHasTheFormatOfTheNewRelease(@TempDir Path directory) throws Exception {
+        protocolVersion = 3;
+
+        saveBackup(directory);
+
+        try (var zip = new ZipFile(directory.resolve("backup").toFile())) {
+            assertThat(zip.getInputStream(zip.getEntry(BackupFile.INDEX_ENTRY)))
+                    .asString(UTF_8)
+                    .contains("\"format_version\":3");
         }
     }
 

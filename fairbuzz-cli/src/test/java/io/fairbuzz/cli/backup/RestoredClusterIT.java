@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores the backup of a cluster that was itself restored: shard 0 is older than shard 10000. */
 @Tag("slow")
@@ -89,14 +91,23 @@ class RestoredClusterIT {
     }
 
     @Test
-    void aPartitionThatIsNewerThanTheBackupHasAResumeCursor() {
-        HostResponse response = client.sendWithRetry("GET", "/v1/feeds/10001/events?after=5", null)
+    void aRoomOfAnEarlierRestoreUnderALaterClockIsNotInTheBackup() {
+        assertThat(client.sendWithRetry("GET", "/v1/rooms/r998000000-0000000000000000", null)
+                        .join()
+                        .status())
+                .isEqualTo(410);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"10001", "998000000"})
+    void aPartitionThatIsNewerThanTheBackupHasAResumeCursor(String partition) {
+        HostResponse response = client.sendWithRetry("GET", "/v1/feeds/" + partition + "/events?after=5", null)
                 .join();
         String cursor = HostJson.decode(response.body(), Problem.class).resumeCursor();
 
         assertThat(response.status()).isEqualTo(410);
         assertThat(cursor).isNotNull();
-        var page = client.readFeedEvents("10001", cursor, 10, 1).join();
+        var page = client.readFeedEvents(partition, cursor, 10, 1).join();
         assertThat(page.events()).isEmpty();
         assertThat(page.cursor()).isEqualTo(cursor);
     }

@@ -98,7 +98,7 @@ class StoredFormatUpgradeIT {
                         "--base-port=0",
                         "--data-dir=" + directory.resolve("refused"),
                         "--for-backup=" + newBackup))
-                .contains("has format_version=2");
+                .contains("has format_version=3");
         Path dataDirectory = clusterDirectory.resolve("n1/data");
         Map<Path, Long> expectedTimes = readModificationTimes(dataDirectory);
         runPreviousRelease(false, "cluster", "start", "--base-port=0", "--data-dir=" + clusterDirectory);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * the lost history may have published other events there.
  */
 public record FeedGap(long lastPosition, long resumePosition) implements Encodable {
-    /** Exceeds every position of a shard that was never restored. */
+    /** Exceeds every position of a shard that was never restored or recovered. */
     public static final long MIN_RESUME_POSITION = 1L << 40;
 
     /** Returns the position of the event after {@code position}. */

@@ -10,10 +10,18 @@ import io.fairbuzz.core.codec.Encodable;
  * @param question 0 for a room event
  * @param sequence that of the judgement or late winner, or 0
  * @param followsLoss whether a recovery may have lost earlier judgements of the room
+ * @param precedesRestore whether only recoveries have raised the position above {@link FeedGap#MIN_RESUME_POSITION}
  */
-public record FeedItem(Type type, String roomId, int question, int sequence, boolean followsLoss) implements Encodable {
+public record FeedItem(
+        Type type, String roomId, int question, int sequence, boolean followsLoss, boolean precedesRestore)
+        implements Encodable {
     public FeedItem(Type type, String roomId, int question, int sequence) {
-        this(type, roomId, question, sequence, false);
+        this(type, roomId, question, sequence, false, false);
+    }
+
+    /** Only a room that was open in the backup can be judged or closed after its restore. */
+    public boolean mayLackJudgements(long position) {
+        return followsLoss || (position > FeedGap.MIN_RESUME_POSITION && !precedesRestore);
     }
 
     /** The lowercase name is public; the ordinal is stored. */
@@ -34,14 +42,20 @@ public record FeedItem(Type type, String roomId, int question, int sequence, boo
         }
         Type type = reader.readEnum(Type.values());
         int sequence = reader.readInt();
-        return new FeedItem(type, roomId, question, sequence < 0 ? ~sequence : sequence, sequence < 0);
+        return new FeedItem(
+                type,
+                roomId,
+                question < 0 ? ~question : question,
+                sequence < 0 ? ~sequence : sequence,
+                sequence < 0,
+                question < 0);
     }
 
     @Override
     public void write(BinaryWriter writer) {
-        // The sign holds the flag, so that every other item keeps the encoding of release 0.3.0.
+        // The signs hold the flags, so that every other item keeps the encoding of release 0.3.0.
         writer.writeString(roomId)
-                .writeNumber(question)
+                .writeNumber(precedesRestore ? ~question : question)
                 .writeEnum(type)
                 .writeNumber(followsLoss ? ~sequence : sequence);
     }

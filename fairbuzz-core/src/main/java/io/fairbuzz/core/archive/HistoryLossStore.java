@@ -9,7 +9,7 @@ public final class HistoryLossStore {
     /** Exceeds the number of events that a surviving replica can have missed. */
     private static final long MIN_GAP_LENGTH = 1L << 32;
 
-    /** Separates the positions of two recoveries from one log, whose epochs are random. */
+    /** Separates the positions of two recoveries from one log, whose epochs are random, if their clocks show one time. */
     private static final long GAP_LENGTH_PER_EPOCH = 1L << 18;
 
     private final KeyValueStore store;
@@ -33,9 +33,10 @@ public final class HistoryLossStore {
     }
 
     /** Skips the positions that the lost histories of {@code epochCount} epochs may have used after {@code lastPosition}. */
-    public void addFeedGap(long lastPosition, long epochCount) {
+    public void addFeedGap(long lastPosition, long epochCount, long feedOffset) {
         long resumePosition = FeedGap.getNextPosition(restore.listGaps(), lastPosition)
                 + MIN_GAP_LENGTH
+                + feedOffset
                 + epochCount * GAP_LENGTH_PER_EPOCH;
         store.put(ArchiveKeys.createFeedGapKey(lastPosition), new FeedGap(lastPosition, resumePosition).encode());
     }

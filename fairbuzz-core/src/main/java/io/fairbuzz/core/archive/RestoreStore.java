@@ -46,6 +46,22 @@ public final class RestoreStore {
                 };
     }
 
+    /**
+     * For the primary. If {@code lastPosition} is ahead of the clock in {@code page}, as soon after a restore, the result counts that
+     * clock from the end of the shortest gap, so that two restores of one backup still differ.
+     */
+    public RestorePage raiseResumePosition(RestorePage page, long lastPosition) {
+        long minPosition = page.isLast() ? computeMinResumePosition(lastPosition) : 0;
+        return page.minResumePosition() >= minPosition
+                ? page
+                : new RestorePage(
+                        page.backupId(),
+                        page.index(),
+                        page.isLast(),
+                        minPosition + Math.floorMod(page.minResumePosition(), MIN_GAP_LENGTH),
+                        page.values());
+    }
+
     /** Records that the values of {@code page} are stored. {@code lastFeedPosition} covers all pages so far. */
     public void recordPage(RestorePage page, long lastFeedPosition) {
         page.values().stream()
@@ -84,10 +100,13 @@ public final class RestoreStore {
         }
     }
 
+    private long computeMinResumePosition(long lastPosition) {
+        return Math.max(
+                FeedGap.MIN_RESUME_POSITION, FeedGap.getNextPosition(listGaps(), lastPosition) + MIN_GAP_LENGTH);
+    }
+
     private long addGap(long lastPosition, long minResumePosition) {
-        long resumePosition = Math.max(
-                Math.max(minResumePosition, FeedGap.MIN_RESUME_POSITION),
-                FeedGap.getNextPosition(listGaps(), lastPosition) + MIN_GAP_LENGTH);
+        long resumePosition = Math.max(minResumePosition, computeMinResumePosition(lastPosition));
         store.put(ArchiveKeys.createFeedGapKey(lastPosition), new FeedGap(lastPosition, resumePosition).encode());
         return resumePosition;
     }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The headers, idempotency keys, expiries and tombstones of a shard's rooms. One thread writes, and any may read. */
@@ -57,6 +58,18 @@ public final class RoomStore {
 
     public @Nullable RoomClaim findClaim(String keyHash) {
         return store.findValue(ArchiveKeys.createRoomClaimKey(keyHash), RoomClaim::read);
+    }
+
+    /** Returns, in stored order, the first {@code limit} claims after {@code afterKeyHash}, which may be empty. */
+    public SequencedMap<String, RoomClaim> listClaims(String afterKeyHash, int limit) {
+        SequencedMap<String, RoomClaim> claims = new LinkedHashMap<>();
+        for (StoredValue stored : store.listValues(
+                ArchiveKeys.ROOM_CLAIMS.startAfter(ArchiveKeys.createRoomClaimKey(afterKeyHash)), limit)) {
+            BinaryReader key = new BinaryReader(stored.key());
+            key.readByte();
+            claims.put(key.readHex(), RoomClaim.read(new BinaryReader(stored.value())));
+        }
+        return claims;
     }
 
     public void putRetentionTick(long tick) {

@@ -72,7 +72,8 @@ public final class RoomCommands {
                                 requireNonNull(archive.getRooms().findClaim(claim.keyHash())))));
             case HostRequest.ImportPage next ->
                 primary.commitRecord(
-                        new LogRecord.ImportPage(next.page()),
+                        new LogRecord.ImportPage(
+                                archive.getRestore().raiseResumePosition(next.page(), state.getRulingCount())),
                         _ -> reply.accept(HostReply.RestoreState.load(archive.getRestore())));
             case HostRequest.MergeRoster merge ->
                 primary.commitRecord(

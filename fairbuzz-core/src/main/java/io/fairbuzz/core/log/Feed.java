@@ -1,6 +1,7 @@
 package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.RoomHeader;
@@ -44,9 +45,9 @@ final class Feed {
         return epoch;
     }
 
-    void startEpoch(long newEpoch, boolean addsGap) {
+    void startEpoch(long newEpoch, boolean addsGap, long feedOffset) {
         if (addsGap) {
-            archive.getHistoryLosses().addFeedGap(length, newEpoch - epoch);
+            archive.getHistoryLosses().addFeedGap(length, newEpoch - epoch, feedOffset);
         }
         archive.getHistoryLosses().putEpoch(newEpoch);
         epoch = newEpoch;
@@ -76,11 +77,18 @@ final class Feed {
             lateWinnerCount++;
         }
         length = Math.max(length, resumePosition) + 1;
-        RoomHeader header = epoch == 0 ? null : archive.getRooms().findHeader(item.roomId());
-        archive.putFeedItem(
-                length,
-                header != null && mayLackRecords(header)
-                        ? new FeedItem(item.type(), item.roomId(), item.question(), item.sequence(), true)
-                        : item);
+        archive.putFeedItem(length, epoch == 0 ? item : markRoomHistory(item));
+    }
+
+    private FeedItem markRoomHistory(FeedItem item) {
+        RoomHeader header = archive.getRooms().findHeader(item.roomId());
+        boolean followsLoss = header != null && mayLackRecords(header);
+        return new FeedItem(
+                item.type(),
+                item.roomId(),
+                item.question(),
+                item.sequence(),
+                followsLoss,
+                !restored && length > FeedGap.MIN_RESUME_POSITION);
     }
 }

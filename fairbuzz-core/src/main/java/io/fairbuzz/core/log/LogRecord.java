@@ -476,9 +476,9 @@ public sealed interface LogRecord extends Encodable {
     /**
      * The first record of a new {@link io.fairbuzz.core.model.ResetEpochs epoch}: records after the previous one may have been
      * committed and lost. Discards every open question and seat, and makes the open rooms read-only. {@code addsFeedGap} is
-     * false in a restored shard that has no feed gap yet.
+     * false in a restored shard that has no feed gap yet. {@code feedOffset} widens the gap.
      */
-    record MarkHistoryLoss(long epoch, boolean addsFeedGap) implements LogRecord {
+    record MarkHistoryLoss(long epoch, boolean addsFeedGap, long feedOffset) implements LogRecord {
         @Override
         public int getProtocolVersion() {
             return NodeProtocol.VERSION_4;
@@ -486,7 +486,10 @@ public sealed interface LogRecord extends Encodable {
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(110).writeNumber(epoch).writeBoolean(addsFeedGap);
+            writer.writeByte(feedOffset == 0 ? 110 : 111).writeNumber(epoch).writeBoolean(addsFeedGap);
+            if (feedOffset != 0) {
+                writer.writeNumber(feedOffset);
+            }
         }
     }
 
@@ -539,7 +542,8 @@ public sealed interface LogRecord extends Encodable {
             case 70 -> new AnnounceMedia(reader.readString(), reader.readList(BinaryReader::readString));
             case 71 -> new IdentifiedWrite(reader.readHex(), read(reader));
             case 72 -> new RefuseWrite(reader.readHex(), reader.readString());
-            case 110 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean());
+            case 110 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean(), 0);
+            case 111 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean(), reader.readLong());
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

@@ -269,7 +269,7 @@ public final class ShardState {
         if (loss.epoch() <= getEpoch()) {
             return false;
         }
-        feed.startEpoch(loss.epoch(), loss.addsFeedGap());
+        feed.startEpoch(loss.epoch(), loss.addsFeedGap(), loss.feedOffset());
         for (String roomId : List.copyOf(liveRooms.keySet())) {
             updateRoom(roomId, room -> {
                 room.openQuestion = null;

@@ -17,6 +17,7 @@ import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -147,6 +148,21 @@ class RestoreTest {
                 .hasSize(2)
                 .noneMatch(expiry -> restored.applyRecord(new LogRecord.ExpireRoom(expiry)));
         assertThat(restored.findRoom("open").isClosed()).isFalse();
+    }
+
+    @Test
+    void twoRestoresOfAFeedThatIsAheadOfTheClockResumeAtDistantPositions() {
+        long lastPosition = 1L << 51;
+        List<Long> positions = Stream.of(lastPosition + 1_000_000, lastPosition + 2_000_000)
+                .map(clockMicros -> new RestorePage("a", 1, true, clockMicros, List.of()))
+                .map(page -> restored.getArchive()
+                        .getRestore()
+                        .raiseResumePosition(page, lastPosition)
+                        .minResumePosition())
+                .toList();
+
+        assertThat(positions.getFirst()).isGreaterThan(lastPosition + (1L << 32));
+        assertThat(positions.getLast() - positions.getFirst()).isEqualTo(1_000_000);
     }
 
     private void playRoom(String roomId) {

@@ -1,13 +1,17 @@
 package io.fairbuzz.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.MemoryStore;
+import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.HistoryOffsets;
 import io.fairbuzz.core.model.ResetEpochs;
+import io.fairbuzz.core.model.RoomSettings;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -17,6 +21,7 @@ class RecoveryPlanTest {
     private static final List<String> MEMBERS = List.of("a", "b", "c");
 
     private final Random random = new Random(1);
+    private Instant now = Instant.parse("2030-01-01T00:00:00Z");
 
     @Test
     void twoRecoveriesFromOneLogUseDistantFeedPositions() {
@@ -27,26 +32,40 @@ class RecoveryPlanTest {
         assertThat(Math.abs(firstPosition - secondPosition)).isGreaterThan(1_000_000);
     }
 
-    /** Expected to fail: nothing else distinguishes the two recoveries. */
     @Test
     void twoRecoveriesWithEqualRandomStepsUseDifferentFeedPositions() {
         long firstPosition = computeResumePosition();
         random.setSeed(1);
-        long secondPosition = computeResumePosition();
+        now = now.plusSeconds(20);
 
-        assertThatThrownBy(
-                        () -> assertThat(secondPosition).isNotEqualTo(firstPosition),
-                        "the known issue is fixed; call the assertion directly")
-                .isInstanceOf(AssertionError.class);
+        assertThat(computeResumePosition()).isGreaterThan(firstPosition + 1_000_000);
+    }
+
+    @Test
+    void eventOfANewRoomLacksNoJudgementsAlthoughItsPositionIsThatOfARestore() {
+        ShardState state = recoverShard();
+        state.applyRecord(new LogRecord.CreateRoom("new", new RoomSettings(1, 2)));
+        state.applyRecord(new LogRecord.CloseRoom("new", true));
+
+        long position = state.getRulingCount();
+        assertThat(position).isGreaterThan(FeedGap.MIN_RESUME_POSITION);
+        assertThat(state.getArchive().readFeedItem(position).mayLackJudgements(position))
+                .isFalse();
     }
 
     private long computeResumePosition() {
+        return recoverShard().getArchive().getRestore().listGaps().getFirst().resumePosition();
+    }
+
+    private ShardState recoverShard() {
         ReplicaReport report = new ReplicaReport(
                 "c", 1, new LogPosition(1, 5), MEMBERS, List.of(), List.of(), List.of(), null, Stage.RECOVERED);
         HistoryReset reset = RecoveryPlan.createPlan(List.of(report), List.of("a", "b"), Set.of("c"), MEMBERS, random)
                 .reset();
-        Archive archive = new Archive(new MemoryStore());
-        new ShardState(archive).applyRecord(new LogRecord.MarkHistoryLoss(ResetEpochs.getEpoch(reset.term()), true));
-        return archive.getRestore().listGaps().getFirst().resumePosition();
+        ShardState state = new ShardState(new Archive(new MemoryStore()));
+        LogRecord mark = new LogRecord.MarkHistoryLoss(
+                ResetEpochs.getEpoch(reset.term()), true, HistoryOffsets.computeFeedOffset(now.toEpochMilli()));
+        state.applyRecord(LogRecord.read(new BinaryReader(mark.encode())));
+        return state;
     }
 }

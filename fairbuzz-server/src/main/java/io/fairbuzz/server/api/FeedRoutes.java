@@ -78,7 +78,7 @@ final class FeedRoutes {
                 rulingsOnly);
         int shard = request.parseShardId("id");
         boolean isLost = isLostPartition(shard);
-        Partition partition = isLost ? FeedRoutes::readLostPartition : query -> shards.callFeed(id, shard, query);
+        Partition partition = isLost ? FeedRoutes::readLostPartition : query -> readShard(id, shard, query);
         CompletableFuture<HostReply> reply = cursor.equals(FeedCursor.ofPosition(cursor.position()))
                 ? partition.readPage(read)
                 : findLastReadPosition(partition, cursor.ranges())
@@ -94,6 +94,17 @@ final class FeedRoutes {
                     return createPageResponse(cursor, (HostReply.FeedPage) page, rulingsOnly);
                 },
                 workers);
+    }
+
+    /** A lost partition with a higher ID than the cluster's is known only after the map is confirmed. */
+    private CompletableFuture<HostReply> readShard(String id, int shard, HostRequest.GetFeed read) {
+        return shards.callFeed(id, shard, read)
+                .exceptionallyCompose(
+                        failure -> RequestDispatcher.unwrapFailure(failure) instanceof ApiException refusal
+                                        && refusal.getCode() == ErrorCode.NOT_IN_BACKUP
+                                        && cluster.getReplicas(shard).isEmpty()
+                                ? readLostPartition(read)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Returns the last position of the partition's present history that lies in {@code ranges}. */
@@ -179,8 +190,7 @@ final class FeedRoutes {
         FeedItem item = event.item();
         String type = Responses.getPublicName(item.type());
         RulingHeader header = event.ruling();
-        // Only a room that was open in the backup can be judged or closed after its restore.
-        boolean followsRestore = event.position() > FeedGap.MIN_RESUME_POSITION || item.followsLoss();
+        boolean followsRestore = item.mayLackJudgements(event.position());
         if (header == null) {
             return item.question() == 0
                     ? FeedEvent.withoutOutcome(

@@ -34,9 +34,7 @@ final class RoomClaims {
                 .filter(id -> !cluster.isReadOnly(id))
                 .toList();
         int firstShard = writableShards.getFirst();
-        List<Integer> otherShards = cluster.getProtocolVersion() < NodeProtocol.VERSION_4
-                ? List.of()
-                : writableShards.subList(1, writableShards.size());
+        List<Integer> otherShards = writableShards.subList(1, writableShards.size());
         String keyHash = HexFormat.of().formatHex(Sha256.hashText(key));
         return findSurvivingClaim(firstShard, otherShards, keyHash)
                 .thenCombine(restoredShards.findClaim(keyHash), (surviving, restored) -> surviving.or(() -> restored))
@@ -51,7 +49,7 @@ final class RoomClaims {
 
     private CompletableFuture<Optional<RoomClaim>> findSurvivingClaim(
             int firstShard, List<Integer> otherShards, String keyHash) {
-        return otherShards.isEmpty()
+        return otherShards.isEmpty() || cluster.getProtocolVersion() < NodeProtocol.VERSION_4
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : mayLackRecords(firstShard)
                         .thenCompose(mayLackRecords ->

@@ -44,6 +44,8 @@ public final class ClusterIdentity {
 
     /** Reads the cluster ID, and fails unless the stored map and all stored replicas agree on it and on their owners. */
     public synchronized void verifyDirectory() throws IOException {
+        Directories.finishDeletion(dataDirectory);
+        Directories.finishDeletion(dataDirectory.resolve("shards"));
         MapChange map = MapFile.findSnapshot(dataDirectory);
         String storedClusterId = map == null ? "" : map.clusterId();
         for (String groupId : listStoredGroupIds()) {
@@ -52,7 +54,7 @@ public final class ClusterIdentity {
             if (new Owner("", nodeId, groupId).equals(owner)) {
                 // The control log of an interrupted founding of an unknown cluster. Whoever committed a map still has
                 // it.
-                Directories.deleteRecursively(directory.path());
+                Directories.deleteAtomically(directory.path());
             } else if (owner != null) {
                 storedClusterId = storedClusterId.isEmpty() ? owner.clusterId() : storedClusterId;
                 directory.verifyOwner(new Owner(storedClusterId, nodeId, groupId));

@@ -34,6 +34,9 @@ final class ClusterMap {
     final List<Member> availableMembers;
     final List<Integer> shardIds;
     final List<Integer> shardIdsForNewRooms;
+
+    /** Lower IDs predate a restore; 0 without restored shards. */
+    final int firstWritableShardId;
     /** The WebSocket URLs of the available control members. */
     final List<String> controlEndpoints;
 
@@ -67,6 +70,9 @@ final class ClusterMap {
         this.shardIds = assignmentsByShard.keySet().stream()
                 .filter(shard -> shard != Assignment.CONTROL_GROUP)
                 .toList();
+        this.firstWritableShardId = getAssignments().stream().anyMatch(Assignment::readOnly)
+                ? shardIds.stream().filter(this::isWritable).findFirst().orElse(nextShardId)
+                : 0;
         this.shardIdsForNewRooms = selectShardsForNewRooms();
         List<String> controlNodeIds = getHosts(Assignment.CONTROL_GROUP);
         this.controlEndpoints = availableMembers.stream()
@@ -153,6 +159,14 @@ final class ClusterMap {
     @Nullable
     Assignment findAssignment(int shard) {
         return assignmentsByShard.get(shard);
+    }
+
+    boolean hasWritableShards() {
+        return shardIds.stream().anyMatch(this::isWritable);
+    }
+
+    private boolean isWritable(int shard) {
+        return !Objects.requireNonNull(findAssignment(shard)).readOnly();
     }
 
     List<String> getHosts(int shard) {

@@ -226,7 +226,7 @@ final class LocalReplicas {
         if (log != null) {
             log.close();
         }
-        Directories.deleteRecursively(getControlDirectory());
+        Directories.deleteAtomically(getControlDirectory());
     }
 
     private Path getControlDirectory() {

@@ -128,7 +128,8 @@ public final class MapCache implements ClusterView {
 
     @Override
     public boolean isReadOnly(int shard) {
-        return shard < firstShardId;
+        ClusterMap current = map;
+        return shard < (current.version == 0 ? firstShardId : current.firstWritableShardId);
     }
 
     @Override

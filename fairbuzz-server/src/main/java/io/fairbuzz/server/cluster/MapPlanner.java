@@ -1,6 +1,7 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.model.HistoryOffsets;
 import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.config.ClusterConfig;
@@ -180,9 +181,10 @@ final class MapPlanner {
                 return null;
             }
         }
-        int skippedShardCount = cached.nextShardId > config.firstShardId() ? ClusterConfig.MAX_NODE_COUNT : 0;
-        return cached.createChangeFrom(
-                base, Math.max(epoch * ResetEpochs.LENGTH, cached.version + 1), cached.nextShardId + skippedShardCount);
+        int nextShardId = cached.hasWritableShards()
+                ? HistoryOffsets.computeNextShardId(cached.nextShardId, wallClock.millis())
+                : cached.nextShardId;
+        return cached.createChangeFrom(base, Math.max(epoch * ResetEpochs.LENGTH, cached.version + 1), nextShardId);
     }
 
     private void balanceLoad(ClusterMap base, MapEditor map) {

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.config;
 
+import io.fairbuzz.core.model.HistoryOffsets;
 import java.time.Duration;
 import java.util.List;
 
@@ -27,7 +28,7 @@ public record ClusterConfig(
         boolean rebalancesPlayers) {
     public static final int MAX_NODE_COUNT = 4096;
     /** A room ID holds at most 9 digits of its shard ID. */
-    public static final int MAX_FIRST_SHARD_ID = 999_000_000;
+    private static final int MAX_FIRST_SHARD_ID = HistoryOffsets.MAX_ELAPSED_SECONDS;
 
     public static ClusterConfig parse(Settings settings) {
         List<Seed> seeds = settings.getList("cluster.seeds", Seed::parse);

@@ -52,6 +52,8 @@ public final class RaftReplicationService implements ReplicationService {
 
     private volatile Supplier<NodeInventory> inventorySource = () -> new NodeInventory(true, 0, Map.of());
 
+    private volatile Runnable resetListener = () -> {};
+
     public RaftReplicationService(NodeTransport transport, ReplicationOptions options, MeterRegistry meters) {
         this(transport, options, meters, FatalError::halt);
     }
@@ -69,6 +71,7 @@ public final class RaftReplicationService implements ReplicationService {
                         Thread.ofPlatform().daemon().name("raft-snapshot-", 0).factory()),
                 new CopyThrottle(options.snapshotCopyBytesPerSecond()),
                 new CopyThrottle(options.snapshotCopyBytesPerSecond()),
+                () -> resetListener.run(),
                 onFatalError);
         // The library refuses to start a node unless some RPC server has registered its address.
         NodeManager.getInstance()
@@ -95,6 +98,11 @@ public final class RaftReplicationService implements ReplicationService {
                 "replicas.mismatched",
                 "Replicas whose digest differs from that of another member",
                 RaftReplica::hasDigestMismatch);
+    }
+
+    /** {@code listener} returns before a replica stores or loads a history reset. It may block. */
+    public void setResetListener(Runnable listener) {
+        resetListener = listener;
     }
 
     private void registerGauge(String name, String description, Predicate<RaftReplica> isCounted) {

@@ -77,6 +77,9 @@ final class ReplicaRecovery {
         this.stateMachine = stateMachine;
         history = new MemberHistory(directory.getMembersFile());
         recoveryFile = new RecoveryFile(directory.getRecoveryFile());
+        if (!recoveryFile.getResets().isEmpty()) {
+            context.beforeReset().run();
+        }
         this.watermark = watermark;
         this.commitTracker = commitTracker;
         this.readConfirmer = readConfirmer;
@@ -320,6 +323,7 @@ final class ReplicaRecovery {
 
     /** Requires that the node's lock has been held since {@code local} was created. */
     private void storeResets(List<HistoryReset> resets, ReplicaReport local) {
+        context.beforeReset().run();
         writeOrHalt(() -> recoveryFile.addResets(resets));
         advanceToResetTerm();
         // A leader commits without that lock. The next start replays the log without the skipped entries.

@@ -18,4 +18,5 @@ record ReplicationContext(
         Executor blockingExecutor,
         CopyThrottle uploadThrottle,
         CopyThrottle downloadThrottle,
+        Runnable beforeReset,
         BiConsumer<String, Throwable> onFatalError) {}

@@ -102,7 +102,7 @@ public final class ShardHost implements AutoCloseable {
             hosted.close();
         }
         if (deleteData) {
-            Directories.deleteRecursively(directory.resolve(getGroupId(shard)));
+            Directories.deleteAtomically(directory.resolve(getGroupId(shard)));
         }
     }
 

@@ -4,10 +4,14 @@ import static io.fairbuzz.server.api.ApiServer.ROOM_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.archive.RoomClaim;
+import io.fairbuzz.core.archive.RoomStore;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.shard.RoomClaimMigrator;
 import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.Set;
@@ -45,14 +49,31 @@ class RoomCreationTest {
         assertThat(repeatClaimAfterRecovery(true).roomId()).isEqualTo(ROOM_ID);
     }
 
-    /** Expected to fail: only the lost shard held the key. */
     @Test
-    void keyFromBeforeTheUpgradeOutlastsTheRecoveryOfTheFirstShard() {
-        String roomId = repeatClaimAfterRecovery(false).roomId();
-        assertThatThrownBy(
-                        () -> assertThat(roomId).isEqualTo(ROOM_ID),
-                        "the known issue is fixed; call the assertion directly")
-                .isInstanceOf(AssertionError.class);
+    void keyFromDuringTheUpgradeOutlastsTheRecoveryOfTheFirstShard() {
+        assertThat(repeatClaimAfterRecovery(false).roomId()).isEqualTo(ROOM_ID);
+    }
+
+    @Test
+    void keysFromBeforeTheUpgradeAreCopiedToTheirRoomsShardsDespiteARefusal() {
+        RoomStore firstShard = new Archive(new MemoryStore()).getRooms();
+        RoomClaim claim = new RoomClaim(OTHER_ROOM_ID, "00");
+        for (int index = 0; index < 200; index++) {
+            firstShard.putClaim("%064x".formatted(index), claim);
+        }
+        firstShard.putClaim(RoomClaim.computeSuccessorKeyHash(ROOM_ID), claim);
+        try (ApiServer server = new ApiServer();
+                RoomClaimMigrator migrator = new RoomClaimMigrator(new FakeCluster(3).getView(), server)) {
+            server.shard = _ -> CompletableFuture.completedFuture(new HostReply.Failure(HostReply.Reason.UNAVAILABLE));
+            assertThatThrownBy(() -> migrator.copyNextPage(0, firstShard)).hasMessageContaining("shard=2");
+            server.shard = request -> CompletableFuture.completedFuture(answerAsRecoveredShard(request));
+
+            assertThat(migrator.copyNextPage(0, firstShard)).isTrue();
+            assertThat(migrator.copyNextPage(0, firstShard)).isTrue();
+
+            assertThat(claims.values()).hasSize(200).containsOnly(claim);
+            assertThat(migrator.copyNextPage(0, firstShard)).isFalse();
+        }
     }
 
     private static RoomClaim repeatClaimAfterRecovery(boolean upgradedAtCreation) {

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,32 @@ class ClusterIdentityTest {
 
         assertThat(control).doesNotExist();
         assertThat(boundClusterIds).isEmpty();
+    }
+
+    @Test
+    void interruptedDeletionLeavesNoPartOfAReplicaAndEndsAtTheNextStart() throws Exception {
+        Path own = createDataDirectory("own", "one", "n1");
+        Path replica = own.resolve("shards/shard-0");
+        List<Path> files = new ArrayList<>();
+        for (int index = 0; index < 500; index++) {
+            files.add(Files.createFile(replica.resolve("file-" + index)));
+        }
+        FutureTask<Void> deletion = new FutureTask<>(() -> {
+            Directories.deleteAtomically(replica);
+            return null;
+        });
+        Thread.ofPlatform().start(deletion);
+        while (!deletion.isDone()) {
+            assertThat(files.stream().allMatch(Files::exists) || Files.notExists(replica))
+                    .as("whole or absent")
+                    .isTrue();
+        }
+        deletion.get();
+        Files.createDirectories(own.resolve("shards/pending-deletion/shard-0/raft"));
+
+        createIdentity(own, "n1").verifyDirectory();
+
+        assertThat(Directories.listFiles(own.resolve("shards"))).containsExactly(own.resolve("shards/shard-1"));
     }
 
     private ClusterIdentity createIdentity(Path dataDirectory, String nodeId) {

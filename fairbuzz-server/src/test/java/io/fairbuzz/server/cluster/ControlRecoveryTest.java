@@ -42,6 +42,23 @@ class ControlRecoveryTest {
     }
 
     @Test
+    void twoRecoveriesFromOneMapIssueDifferentShardIds() {
+        int firstShardId =
+                fixture.planner.planEpochStart(fixture.map, fixture.map, 1).nextShardId();
+        fixture.wallTime = fixture.wallTime.plusSeconds(60);
+
+        assertThat(fixture.planner.planEpochStart(fixture.map, fixture.map, 1).nextShardId())
+                .isEqualTo(firstShardId + 60);
+    }
+
+    @Test
+    void noClusterIsFoundedWhileANodeReportsAMap() {
+        fixture.sendHeartbeats();
+
+        assertThat(fixture.planner.planChange(ClusterMap.EMPTY)).isNull();
+    }
+
+    @Test
     void questionsCanRunInShardsThatWereReducedToTheirSurvivor() {
         fixture.runningNodes.keySet().removeAll(Set.of("n1", "n2"));
         fixture.recovered = true;

@@ -27,6 +27,21 @@ class MapCacheTest {
     }
 
     @Test
+    void theMapAndNotTheSettingDecidesWhichShardsPredateARestore() {
+        MapCache restored = new MapCache(0, List.of());
+        List<Assignment> shards = List.of(
+                Assignment.createUnformed(0, List.of("n1"), true),
+                Assignment.createUnformed(100, List.of("n1"), false));
+        restored.acceptChanges(List.of(new MapChange(
+                MapChange.FORMAT, "a", 0, 1, List.of(), List.of(), shards, List.of(), 101, 4, null, null, null)));
+        MapCache original = new MapCache(100, List.of());
+        original.acceptChanges(List.of(createChange("a", 1)));
+
+        assertThat(List.of(0, 99, 100)).map(restored::isReadOnly).containsExactly(true, true, false);
+        assertThat(original.isReadOnly(1)).isFalse();
+    }
+
+    @Test
     void ignoresOldChangesGapsAndOtherClusters() {
         MapCache cache = createCache(5);
         cache.acceptChanges(List.of(createChange("a", 1), createChange("a", 7), createChange("b", 6)));

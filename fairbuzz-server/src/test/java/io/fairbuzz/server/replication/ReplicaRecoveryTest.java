@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -540,6 +541,24 @@ class ReplicaRecoveryTest {
         group.changeMembers(newMembers);
 
         assertThat(group.readEntries("e")).containsExactly("question");
+    }
+
+    @Test
+    void resetListenerRunsBeforeTheResetIsStored() {
+        group.killNodes("a", "b");
+        TestGroup.Replica survivor = group.getReplica("c");
+        TestGroup.waitUntil("c has no leader", () -> survivor.log().getLeader() == null);
+        List<Integer> resetCounts = new CopyOnWriteArrayList<>();
+        ((RaftReplicationService) survivor.service())
+                .setResetListener(() -> resetCounts.add(((RaftReplica) survivor.log())
+                        .getRecovery()
+                        .createReport()
+                        .resets()
+                        .size()));
+
+        group.declareLost("c", "a", "b");
+
+        assertThat(resetCounts).containsExactly(0);
     }
 
     @Test
