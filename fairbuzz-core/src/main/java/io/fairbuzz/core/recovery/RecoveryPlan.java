@@ -79,7 +79,8 @@ public record RecoveryPlan(
         HistoryReset reset = null;
         if (historyLost) {
             long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
-            long commitIndex = canSkipUnconfirmedEntries(memberSets, reports, lostNodes, maxTerm)
+            long commitIndex = isCommitTracked(best.lastLogPosition(), reports)
+                            && canSkipUnconfirmedEntries(memberSets, reports, lostNodes, maxTerm)
                     ? reports.stream()
                             .mapToLong(ReplicaReport::commitIndex)
                             .max()
@@ -116,6 +117,13 @@ public record RecoveryPlan(
             List<List<String>> memberSets, List<ReplicaReport> reports, List<String> lostNodes, long maxTerm) {
         return memberSets.stream().anyMatch(memberSet -> containsQuorum(memberSet, listLostDisks(reports, lostNodes)))
                 || reports.stream().anyMatch(report -> report.ledTerm() == maxTerm);
+    }
+
+    /** Without a record of its commits, a log's unconfirmed entries include any number of published ones. */
+    private static boolean isCommitTracked(LogPosition position, List<ReplicaReport> reports) {
+        return reports.stream()
+                .anyMatch(report ->
+                        report.tracksCommits() && report.lastLogPosition().equals(position));
     }
 
     private static String describeSkippedEntries(@Nullable HistoryReset reset) {

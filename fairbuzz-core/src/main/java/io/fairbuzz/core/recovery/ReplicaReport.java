@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnations null from a release before 0.4.0
  * @param commitIndex a lower bound of the committed part of this log; 0 from a release before 0.4.0
  * @param ledTerm the last term in which the reporting process has committed an entry as the leader, or 0
+ * @param tracksCommits false if {@code commitIndex} may be far behind what this replica has applied, as on the disk of a release before 0.4.0
  */
 public record ReplicaReport(
         String nodeId,
@@ -33,7 +34,8 @@ public record ReplicaReport(
         List<HistoryReset> resets,
         Incarnations incarnations,
         long commitIndex,
-        long ledTerm) {
+        long ledTerm,
+        boolean tracksCommits) {
     public ReplicaReport {
         resets = Objects.requireNonNullElse(resets, List.of());
         incarnations = Objects.requireNonNullElse(incarnations, Incarnations.NONE);
@@ -64,7 +66,8 @@ public record ReplicaReport(
                 List.of(),
                 Incarnations.NONE,
                 0,
-                0);
+                0,
+                false);
     }
 
     /** Returns whether each of the two replicas has a reset that the other lacks. */

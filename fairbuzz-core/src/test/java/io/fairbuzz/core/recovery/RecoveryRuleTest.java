@@ -206,7 +206,8 @@ class RecoveryRuleTest {
                         List.of(),
                         new Incarnations(1, Map.of("a", seenIncarnation)),
                         0,
-                        0))
+                        0,
+                        false))
                 .toList();
 
         assertThat(rule.evaluateRound(createReport("a", 5, members), reports, earlierVotesExpired))

@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores a position that was committed, for an operator's recovery after a restart. An outdated or damaged file only makes that recovery
- * skip more entries, so it is written and synced in the background. Thread-safe.
+ * Stores a position that was committed, for an operator's recovery after a restart. An outdated or damaged file changes only which
+ * entries that recovery skips, so it is written and synced in the background. Thread-safe.
  */
 final class CommitFile implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CommitFile.class);

@@ -52,6 +52,11 @@ public record ReplicaDirectory(Path path) {
         return path.resolve("commit-v1");
     }
 
+    /** Must precede a start if a release before 0.4.0, which leaves that file outdated, may have used the directory. */
+    public void deleteCommitFile() throws IOException {
+        Files.deleteIfExists(getCommitFile());
+    }
+
     Path getFormedFile() {
         return path.resolve("formed");
     }

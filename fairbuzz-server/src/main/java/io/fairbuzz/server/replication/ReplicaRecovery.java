@@ -212,7 +212,9 @@ final class ReplicaRecovery {
     }
 
     ReplicaReport createReport() {
-        long reportedLedTerm = ledTerm; // Read first, so that the commit index covers it.
+        // Both are read first, so that the commit index covers them.
+        long reportedLedTerm = ledTerm;
+        boolean tracksCommits = commitTracker.isTracking();
         RaftNode.RaftState state = node.readState();
         return new ReplicaReport(
                 localNodeId,
@@ -229,7 +231,8 @@ final class ReplicaRecovery {
                 recoveryFile.getResets(),
                 watermark.getIncarnations(),
                 commitTracker.getCommitIndex(),
-                reportedLedTerm);
+                reportedLedTerm,
+                tracksCommits);
     }
 
     private void runRound() {

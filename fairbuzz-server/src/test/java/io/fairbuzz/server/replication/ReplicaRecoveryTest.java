@@ -440,21 +440,34 @@ class ReplicaRecoveryTest {
     }
 
     @Test
-    void overrideWithoutACommitFileKeepsTheEntriesThatCheckpointsProve() throws IOException {
-        for (int index = 0; index < 2; index++) {
-            String leader = group.waitForLeader().getNodeId();
-            group.killNodes(leader);
-            group.commitEntry("ruling " + index);
-            group.startNode(leader, MEMBERS);
-            MEMBERS.forEach(group::readEntries);
-        }
+    void overrideWithoutACommitFileKeepsTheWholeLog() throws IOException {
+        group.commitEntry("ruling");
+        group.readEntries("c");
         group.killNodes("a", "b", "c");
-        Files.writeString(new ReplicaDirectory(group.getDirectory("c")).getCommitFile(), "damaged");
+        new ReplicaDirectory(group.getDirectory("c")).deleteCommitFile();
         group.startNode("c", MEMBERS);
 
         group.declareLost("c", "a", "b");
 
-        assertThat(group.readEntries("c")).startsWith("question");
+        assertThat(group.readEntries("c")).containsExactly("question", "ruling");
+    }
+
+    /** Expected to fail: a release before 0.4.0 has not recorded where the published entries end. */
+    @Test
+    void overrideWithoutACommitFileAppliesNoUncommittedEntry() throws IOException {
+        String survivor = appendUnreplicatedEntry("unpublished:");
+        group.killNodes("a", "b", "c");
+        group.interceptor = null;
+        new ReplicaDirectory(group.getDirectory(survivor)).deleteCommitFile();
+        group.startNode(survivor, MEMBERS);
+
+        group.declareLost(survivor, listOtherMembers(survivor));
+
+        List<String> entries = group.readEntries(survivor);
+        assertThatThrownBy(
+                        () -> assertThat(entries).containsExactly("question"),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest
