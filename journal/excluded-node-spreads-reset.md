@@ -19,3 +19,10 @@ another replica of the node had not met the other history.
 **The cluster map.** One of two runs on real processes still left a replacement unready. By reading, the excluded node also served its map, whose
 version is the higher one if its recovery drew the later epoch. It now serves none (`ExcludedNodeTest`). Four of four runs then passed, one of
 them with that order of epochs.
+
+**Before the exclusion.** An empty replica that met both survivors still merged their resets. It now adopts nothing from such a round, and joins once one of
+them stops. If it has already adopted the other history, it excludes itself, so that no survivor learns of that reset.
+
+**Open.** That replacement needs an empty disk again. Until it meets the second survivor, the first is a working cluster with the right ID, and nothing says
+that it was given up. Switching later would lower a stored term, and could drop rulings that the replacement has acknowledged.
+`ReplicaRecoveryTest.replacementThat*` has the three cases, of which the last is expected to fail.

@@ -12,7 +12,8 @@ has lost history, it adopts such a copy. Refusing every unknown key instead woul
 **Cost.** A creation with a key takes one more read, and usually one more write. After a loss in the first shard, it needs every
 writable shard to be available. After a restore it asks each restored shard with a copy.
 
-**Limit.** A room that was created before the end of the upgrade to 0.4.0 gets its copy only when its creation is repeated.
+**Keys of 0.3.0** had no copy. Nodes now store it during an upgrade too, and afterward `RoomClaimMigrator` copies the older keys once, at up to
+500 a second. A loss of the first shard before that pass ends loses the only record of the remaining keys. On real processes, 6 of 6 keys from 0.3.0
+returned their rooms after all disks of shard 0 were wiped.
 
-**Tests.** `RoomCreationTest`: `keyOfASurvivingRoomOutlastsTheRecoveryOfTheFirstShard`, and for the limit `keyFromBeforeTheUpgradeOutlastsTheRecoveryOfTheFirstShard`,
-which is expected to fail.
+**Tests.** `RoomCreationTest`.

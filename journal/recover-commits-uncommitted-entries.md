@@ -20,8 +20,16 @@ but one, because a leader appends a checkpoint only after it has applied the pre
 restarted. That lost 4 of 2,123 published rulings after a kill, and 931 of 1,655 without the commit files, within the failure model. Now entries are
 skipped only if a quorum of disks is lost or wiped. Otherwise the whole best log counts, as in Raft.
 
-That leaves one case open: one disk is lost, a second is an old copy, and the third has an uncommitted tail. Its logs equal those of
-a group in which the second lagged, and the lost one committed that tail with the third. Only the latter is within the failure model, so it decides.
+**One lost and one old disk.** The logs then equal those of a group in which the second replica lagged, and the lost one committed the
+third's tail. Two facts outside the logs tell them apart, and either now makes `recover` skip the tail:
+
+- The second disk's term is below its watermark, so it counts as wiped. Replacing the tail needed a later term. The log position is no
+  such proof, because a leader can shorten an intact log. Two such disks also stop their group until `recover`.
+- The leader of the highest reported term still runs, and so knows every commit of that term. A later term would show on an intact disk.
+
+**Open.** If the old disk's machine has rebooted, and the third replica followed or has restarted, every surviving disk and process is
+equal in both histories. Skipping would lose a published ruling to one lost disk, as the regression above did, so the tail counts. Only a
+second replicated fsync before each publication could separate them. An operator who knows that a disk is old can declare it lost.
 
 **Rejected without a trial.**
 
@@ -31,7 +39,7 @@ a group in which the second lagged, and the lost one committed that tail with th
 - Saving the entries in a file would keep data beyond an erasure.
 
 **Cost.** After the loss of a quorum, a published ruling that a survivor holds gets 503 if its commit had not reached that survivor: one heartbeat, 20 ms more after
-a kill, 1 s after a power loss, and about the last 10 s of writes without the file. A busy replica writes 24 bytes up to 50 times a second and syncs them once a second, in the background.
+a kill, and 1 s after a power loss. [Without the file](recover-of-earlier-release.md), nothing is skipped. A busy replica writes 24 bytes up to 50 times a second and syncs them once a second, in the background.
 
 **Limit.** The best log is assumed to hold what any survivor knows to be committed. By reasoning, that fails if a survivor learned of
 the commit of an old term's entry, got no entry of the committing term, and another survivor has a rival entry of a term between the two.
@@ -39,5 +47,5 @@ the commit of an old term's entry, got no entry of the committing term, and anot
 **Result.** On real processes, a cut-off primary logged a room's close. A later, lost ruling read as 404 on all three nodes before the
 fix, and as 503 after it.
 
-**Tests.** `ReplicaRecoveryTest`: `overrideDoesNotApplyAnUncommittedEntry`, `overrideWithoutACommitFileKeepsTheEntriesThatCheckpointsProve`,
-`overrideOfOneLostDiskKeepsEveryCommittedEntry`, and `overrideWithALostAndAnOldDiskAppliesNoUncommittedEntry`, which is expected to fail.
+**Tests.** `ReplicaRecoveryTest`: `overrideDoesNotApplyAnUncommittedEntry`, `overrideOfOneLostDisk*`, and `overrideWithALostAndAnOldDiskAppliesNoUncommittedEntry`,
+whose variant `AfterARestartAndAReboot` is expected to fail. Its former version restarted the survivor and kept the watermark, which now passes.

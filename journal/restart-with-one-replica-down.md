@@ -26,3 +26,16 @@ or a peer before release 0.4.0 gives no proof, and the replica waits as before.
 
 **Tests.** `ReplicaRecoveryTest`: `replicasRestartInTurnWhileTheThirdIsDown`, `oldDiskWaitsAlsoAfterASecondRestart`,
 `replicaThatRanOnAnotherMachineWaitsOnItsFormerOne`; `RecoveryRuleTest`.
+
+**A second restart** waited too, if the first had sent its request and ended before the reply: the peer had seen an incarnation that the watermark did not
+cover. Such a start has promised nothing, so the next one reuses its incarnation, and the peers see one slow start
+(`replicaRestartsAgainBeforeItsFirstReportArrives`).
+
+**Open, because each case looks like one in which serving is wrong.** Let A be down.
+
+| Case | Equal on every running node | Test of the latter |
+|---|---|---|
+| B's machine reboots | C was cut off, A and B published a ruling, and B returned with an old disk | `replicaThatRanOnAnotherMachineWaitsOnItsFormerOne` |
+| B and C restart together, or C before B has caught up | A was recovered alone meanwhile, and is only cut off | `twoRestartedReplicasDoNotConfirmEachOther` |
+
+A token that B leaves with C at an orderly shutdown could cover a planned reboot. It was not built. `rebootedReplicaServesWhileTheThirdIsDown` is expected to fail.

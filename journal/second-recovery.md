@@ -6,11 +6,15 @@
 
 **Cause.** The new epoch, and so the feed gap, depended on the log alone.
 
-**Fix.** A recovery advances by a random 1 to 65,536 epochs, each of which adds 2^18 positions to the gap of 2^32. The two histories
-then also have different terms and map versions. Microseconds of the clock, as in a restore, do not fit: positions above 2^40 mean a restore.
+**First fix.** A recovery advances by a random 1 to 65,536 epochs, each of which adds 2^18 positions to the gap of 2^32. The two histories
+then have different terms and map versions, but shared feed positions once in 65,536 times.
 
-**Limit.** The two recoveries share no state, so no rule can exclude an overlap. Its probability is about 1 in 65,536, plus 1 in 2^33 for each event.
+**Fix.** The gap also grows by 100 positions for each millisecond since 2025, which a new log record states. Positions above 2^40 used to
+mean a restore, so a feed item now states if only a recovery put it there. The random part remains for wrong clocks.
 
-**Cost.** A shard reaches position 2^40 after at least 51 recoveries, instead of 256. All its events then have `judgements_may_be_missing`.
+**The same mistake elsewhere.** Two recoveries of the control group skipped the same 4,096 shard IDs, and now take them from the clock, like a restore.
+Two restores of a feed that was less than 2^32 behind the clock both resumed after the shortest gap, and now add the clock to it.
 
-**Test.** `RecoveryPlanTest`, with an expected failure for the limit.
+**Cost.** Longer positions and room IDs. At present, about 1,400 recoveries of one shard would reach position 2^53.
+
+**Tests.** `RecoveryPlanTest`, `ControlRecoveryTest.twoRecoveriesFromOneMapIssueDifferentShardIds`, `RestoreTest`.
