@@ -23,6 +23,7 @@ import { appendFileSync, readFileSync, truncateSync } from 'node:fs';
  * @property {Payout[]} payouts
  * @property {HeldPayout[]} [heldPayouts] Not paid unless a later transaction has them in `payouts`.
  * @property {string} [decidedReviewId] Ends a hold.
+ * @property {string} [banId] A planned ban that has taken effect.
  */
 
 /** Stands in for a database. Each line of the file is one transaction, which holds payouts and their feed cursor. */
@@ -31,6 +32,8 @@ export class Ledger {
   roomIds = new Map();
   /** @type {Set<string>} */
   paidRoomIds = new Set();
+  /** @type {Set<string>} */
+  banIds = new Set();
   /** @type {Map<string, HeldPayout>} By `review_id`. */
   heldPayouts = new Map();
   /** @type {Map<string, string>} Each show has its own, because it skips the events of other shows. */
@@ -72,7 +75,8 @@ export class Ledger {
   }
 
   /** @param {Transaction} transaction */
-  #applyTransaction({ showId, roomIds, partition, cursor, paidRoomIds, heldPayouts = [], decidedReviewId }) {
+  #applyTransaction({ showId, roomIds, partition, cursor, paidRoomIds, heldPayouts = [], decidedReviewId, banId }) {
+    if (banId) this.banIds.add(banId);
     if (showId && roomIds) this.roomIds.set(showId, roomIds);
     if (cursor) this.#cursors.set(JSON.stringify([showId, partition]), cursor);
     for (const payout of heldPayouts) this.heldPayouts.set(payout.review.review_id, payout);

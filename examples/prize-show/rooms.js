@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from 'node:timers/promises';
+import { isDeepStrictEqual } from 'node:util';
 import { selectQualifiers } from './knock-out.js';
 import { ignoreErrorCode, settleHeldPayouts } from './payouts.js';
 import { listReviews } from './reviews.js';
@@ -66,7 +67,7 @@ export async function runShow(host, show, ledger, reviewQueue) {
         if (room && !room.closed) {
           if (room.last_question === 0) await invitePlayers(host, roomId, roomIndex, players);
           if (room.last_question === 0) await announcePictures(host, roomId, questions);
-          await playQuestions(host, roomId, questions, reviewQueue);
+          await playQuestions(host, roomId, questions, ledger, reviewQueue);
           await closeAfterReview(host, roomId, room.max_link_delay_ms + RECONNECT_ALLOWANCE_MS, reviewQueue);
         }
       } catch (error) {
@@ -139,9 +140,10 @@ async function invitePlayers(host, roomId, roomIndex, playerIds) {
  * @param {HostClient} host
  * @param {string} roomId
  * @param {QuestionPlan[]} plans
+ * @param {Ledger} ledger
  * @param {ReviewQueue} reviewQueue
  */
-async function playQuestions(host, roomId, plans, reviewQueue) {
+export async function playQuestions(host, roomId, plans, ledger, reviewQueue) {
   /** @type {string[]} */
   let wrongPlayerIds = [];
   /** @type {string[] | undefined} */
@@ -155,10 +157,12 @@ async function playQuestions(host, roomId, plans, reviewQueue) {
     };
     const allowlist = qualifierIds && { allowed_players: qualifierIds };
     const opening = host.openQuestion(roomId, question, { ...body, ...exclusion, ...allowlist });
-    // After a restart, a judgement may have changed the qualifiers of a question that was opened before it.
-    const opened = await (isKnockOut ? opening.catch(ignoreErrorCode('body_differs')) : opening).catch(
-      ignoreRestoredRoom,
-    );
+    const opened = await opening.catch(async (error) => {
+      if (!isKnockOut || error.code !== 'body_differs') return ignoreRestoredRoom(error);
+      // After a restart, a judgement or ban may have changed the qualifiers. Another prompt is a moderator's question.
+      if (!isDeepStrictEqual((await host.getQuestion(roomId, question)).body?.prompt, body.prompt)) throw error;
+      return undefined;
+    });
     if (!opened && question > (await host.getRoom(roomId)).last_question) return;
     const { winner } = await host.waitForRuling(roomId, question, { limit: 1 });
     // Without the void, the wrong answer would win. A disqualification would pay the runner-up, who has not answered.
@@ -172,7 +176,13 @@ async function playQuestions(host, roomId, plans, reviewQueue) {
         .disqualifyPlayer(roomId, question, playerId, 'Broke the rules')
         .catch(ignoreErrorCode('player_not_found'));
     }
-    for (const playerId of banned) await host.banPlayer(roomId, playerId, 'Broke the rules').catch(ignoreRestoredRoom);
+    for (const playerId of banned) {
+      // Unlike a judgement, a ban can be lifted, so a restart must not repeat it.
+      const banId = `${roomId}:${question}:${playerId}`;
+      if (ledger.banIds.has(banId)) continue;
+      await host.banPlayer(roomId, playerId, 'Broke the rules').catch(ignoreRestoredRoom);
+      ledger.commitTransaction({ banId, paidRoomIds: [], payouts: [] });
+    }
     if (qualifier_count === undefined) continue;
     // A rejected winner must not take a finalist's slot.
     await waitUntil(() => applyDecisions(host, roomId, reviewQueue, question));

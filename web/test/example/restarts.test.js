@@ -1,0 +1,55 @@
+import assert from 'node:assert/strict';
+import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { after, test } from 'node:test';
+import { pathToFileURL } from 'node:url';
+import { Ledger } from '../../../examples/prize-show/ledger.js';
+import { ReviewQueue } from '../../../examples/prize-show/reviews.js';
+import { startFakeNode } from '../unit/fake-node.js';
+import { installExample } from './installation.js';
+
+const workDirectory = mkdtempSync(join(tmpdir(), 'fairbuzz-restarts-'));
+after(() => rmSync(workDirectory, { recursive: true }));
+const entryPath = join(installExample(workDirectory), 'test-entry.js');
+writeFileSync(entryPath, "export * from './rooms.js'; export * from '@fairbuzz/host-client';");
+const { HostClient, playQuestions } = await import(pathToFileURL(entryPath).href);
+
+const PLANS = [
+  { body: { prompt: 'Qualifier' }, banned: ['ana'], qualifier_count: 1 },
+  { body: { prompt: { text: 'Final' } }, void_reason: 'Planned' },
+];
+
+/**
+ * Starts a node whose question 2 was opened with `prompt`, and another body than that of the plan.
+ * @param {import('node:test').TestContext} context
+ * @param {unknown} prompt
+ */
+async function startRoom(context, prompt) {
+  const directory = mkdtempSync(join(workDirectory, 'state-'));
+  /** @type {string[]} */
+  const writes = [];
+  const node = await startFakeNode(context, ({ method, path }) => {
+    if (method === 'PUT' && path.endsWith('/questions/2')) return { status: 409, body: { code: 'body_differs' } };
+    if (method !== 'GET') writes.push(...(path.match(/bans|void/) ?? []));
+    const lists = { ranking: [], judgements: [], players: [], questions: [], answers: [], next: null };
+    return { body: { ...lists, winner: null, ranked_count: 0, last_question: 2, body: { prompt } } };
+  });
+  const host = new HostClient({ urls: [node.url], apiKey: 'key' });
+  const runBackend = () =>
+    playQuestions(host, 'r1', PLANS, new Ledger(join(directory, 'ledger.jsonl')), new ReviewQueue(directory));
+  return { writes, runBackend };
+}
+
+test('a restart repeats no ban, which a moderator may have lifted', async (context) => {
+  const { writes, runBackend } = await startRoom(context, { text: 'Final' });
+  await runBackend();
+  await runBackend();
+  assert.deepEqual(writes, ['bans', 'void', 'void']);
+});
+
+test("a moderator's question gets none of the plan's judgements", async (context) => {
+  const { writes, runBackend } = await startRoom(context, { text: 'Another question' });
+  await assert.rejects(runBackend(), { code: 'body_differs' });
+  assert.deepEqual(writes, ['bans']);
+});
