@@ -14,7 +14,8 @@ cluster has thousands of them.
 **Cost.** Up to one more endpoint in a list. Replacing every node waits for the tokens' lifetime and a tenth more.
 
 **Limit.** A lease takes up to one heartbeat to reach the control leader. Tokens that a host signs itself, or that a release
-before 0.4.0 issued, have none, because no node knows their expiry. A lease for each `getRoom` would have to guess it, and would
+before 0.4.0 issued, have none, because no node knows their expiry. Until such a token joins, the cluster's state is the same with and without it,
+so an exact rule is impossible, and a safe one would forbid ever replacing all nodes. A lease for each `getRoom` would have to guess it, and would
 let any dashboard block drains. `cluster.fallback_urls` protects such tokens. `MapPlannerTest.drainKeepsOneEndpointOfAMintedToken` is the expected failure.
 
 **Test.** `MapPlannerTest.drainKeepsOneEndpointOfEachUnexpiredToken`.

@@ -27,3 +27,13 @@ was rejected, because a proxy skips a killed node at once.
 
 **Cost.** A player who goes for good just as a node freezes or is cut off holds one question until that node responds, and for at most 45 s
 instead of 8.
+
+## Firefox
+
+A model tester saw Firefox take 8.6 s to rejoin, against an allowance of 8.2 s. The wait above covers that. Behind a round-robin
+balancer without a probe, whose first reconnect reached the frozen node, the faster player won all four runs:
+
+| Round trip | Ruling after a freeze of the primary | Of another node |
+|---|---|---|
+| 0 ms | 3.5 s | 3.4 s |
+| 900 ms | 8.1 s | 12.7 s |

@@ -9,6 +9,7 @@ import io.fairbuzz.core.archive.LateWinner;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.log.ShardState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,18 @@ class KnownModerationIssuesTest {
         } else {
             assertion.run();
         }
+    }
+
+    /** A leave counts only on the last connection, and the dead one then ends as a loss. */
+    @Test
+    void leaveBesideADeadConnectionGivesUpTheSeat() {
+        TestConnection dead = shard.joinPlayer(shard.gatewayA, "ana");
+        dead.silent = true;
+        shard.joinPlayer(shard.gatewayB, "ana").session.onClosed(true);
+        shard.advanceMillis(20_000);
+
+        expectFailure(() -> assertThat(new ShardState(new Archive(shard.copySnapshot())).hasSeat(ROOM, "ana"))
+                .isFalse());
     }
 
     /** The erasure removes the only link between the player ID and the late answer. */
