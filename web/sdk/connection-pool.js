@@ -50,7 +50,7 @@ const REMOVAL_REASONS = ['removed', 'banned', 'room_closed'];
  * @property {() => Join} createJoin
  * @property {() => boolean} isReplaced Whether a newer session of this player is known to exist.
  * @property {() => boolean} isSettled Whether no question is open and no answer awaits its reply.
- * @property {(message: ServerMessage) => void} onMessage
+ * @property {(message: ServerMessage, connection: Connection) => void} onMessage
  * @property {(state: ConnectionState) => void} onStateChange
  */
 
@@ -295,7 +295,7 @@ export class ConnectionPool {
     if (message.type === 'move') this.#handleMove(connection, message.endpoints);
     if (connection.isWelcomed) this.#leaveDeadlineMs = performance.now() + LEAVE_TIMEOUT_MS;
     if (!this.isStopped && connection.isWelcomed && !this.#isOverdue(connection)) this.#setState('connected');
-    if (!this.isStopped) this.#listener.onMessage(message);
+    if (!this.isStopped) this.#listener.onMessage(message, connection);
     if (!this.#listener.isSettled()) this.#clearPings();
     else if (message.type === 'ping') this.#closeSurplusConnections(connection);
     this.#applyPolicy();

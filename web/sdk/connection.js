@@ -1,3 +1,4 @@
+import { Stopwatch } from './stopwatch.js';
 /** @import { EndpointProber } from './endpoint-prober.js' */
 /** @import { ClientMessage, ServerMessage } from './messages.js' */
 
@@ -22,6 +23,8 @@ export class Connection {
   isWelcomed = false;
   /** @type {string | undefined} The token of the join, once that is sent. */
   token;
+  /** Restarted when the join is sent. */
+  joinStopwatch = new Stopwatch(this.dialedAtMs);
   /** Whether the server has asked the session to join another node. */
   isMoving = false;
   /** The first ping since the session's last dial or open question. */
@@ -84,7 +87,10 @@ export class Connection {
   send(message) {
     if (this.#socket?.readyState !== WebSocket.OPEN) return;
     this.#socket.send(JSON.stringify(message));
-    if (message.type === 'join') this.token = message.token;
+    if (message.type === 'join') {
+      this.token = message.token;
+      this.joinStopwatch = new Stopwatch(performance.now());
+    }
     if (message.type === 'answer' && !this.#replyDeadlinesMs.has(message.question)) {
       this.#replyDeadlinesMs.set(message.question, performance.now() + this.#getReplyTimeoutMs());
       this.overdueAtMs = Math.min(this.overdueAtMs, this.getReplyDeadlineMs());

@@ -14,6 +14,8 @@
  * @property {number} answer_window_ms
  * @property {number} [elapsed_us] Age of the question, for a session that joined after it opened.
  * @property {number} [min_elapsed_us] A lower bound on the time since an earlier session displayed the prompt.
+ * @property {number} [max_elapsed_us] An upper bound on the age of the question.
+ * @property {string[]} [earlier_sessions] The hashes of all earlier sessions that may have been sent the prompt.
  * @property {boolean} [passed] `true` if an earlier session has passed.
  * @property {boolean} [eligible] `false` if the player is excluded from this question, or is a spectator.
  */

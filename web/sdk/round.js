@@ -1,5 +1,7 @@
-import { CLOCK_RESOLUTION_MS, getBackwardStepMs, MAX_WALL_CLOCK_CORRECTION_MS, Stopwatch } from './stopwatch.js';
+import { computeResumedMs } from './resumed-time.js';
+import { CLOCK_RESOLUTION_MS, Stopwatch } from './stopwatch.js';
 /** @import { Answer, Pass, Prompt } from './messages.js' */
+/** @import { PromptDelivery } from './resumed-time.js' */
 
 /** A page that gets no animation frame within this time is treated as hidden. */
 const ANIMATION_FRAME_TIMEOUT_MS = 1000;
@@ -29,6 +31,7 @@ const INPUT_DISPATCH_GRACE_MS = 25;
  * @typedef {object} RoundSnapshot
  * @property {number} question
  * @property {number} [originEpochMs] The `Date.now()` time of a reaction of 0.
+ * @property {number} [resumedMs] The reaction time at this session's display.
  * @property {Answer | PassEvent} [submission]
  * @property {boolean} [hasReply] Whether the server has sent a receipt or refusal.
  */
@@ -45,6 +48,7 @@ export class Round {
   /** @type {Answer | PassEvent | undefined} */
   submission;
   #prompt;
+  #delivery;
   #listener;
   #previous;
   #cutoffUs;
@@ -53,7 +57,7 @@ export class Round {
   #pendingPresses = new Set();
   #receivedAtMs = performance.now();
   #latestDisplayAtMs = Infinity;
-  /** @type {{atMs: number, stopwatch: Stopwatch} | undefined} */
+  /** @type {{atMs: number, resumedMs: number, stopwatch: Stopwatch} | undefined} */
   #display;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #timer;
@@ -62,13 +66,15 @@ export class Round {
 
   /**
    * @param {Prompt} prompt
+   * @param {PromptDelivery} delivery
    * @param {RoundSnapshot | undefined} previous The last round that any session of this player saved.
    * @param {RoundListener} listener
    */
-  constructor(prompt, previous, listener) {
+  constructor(prompt, delivery, previous, listener) {
     /** @readonly */
     this.question = prompt.question;
     this.#prompt = prompt;
+    this.#delivery = delivery;
     this.#listener = listener;
     this.#previous = previous?.question === prompt.question ? previous : undefined;
     this.#cutoffUs = prompt.answer_window_ms * 1000;
@@ -172,7 +178,7 @@ export class Round {
   /** @returns {RoundSnapshot} */
   createSnapshot() {
     const originEpochMs = this.#display?.stopwatch.getOriginEpochMs();
-    return { question: this.question, originEpochMs, submission: this.submission };
+    return { question: this.question, originEpochMs, resumedMs: this.#display?.resumedMs, submission: this.submission };
   }
 
   /**
@@ -223,8 +229,9 @@ export class Round {
   /** @param {number} displayedAtMs */
   #startStopwatch(displayedAtMs) {
     if (!this.#isOpen || this.#display) return;
-    const stopwatch = new Stopwatch(displayedAtMs - this.#getInitialElapsedMs(displayedAtMs));
-    this.#display = { atMs: displayedAtMs, stopwatch };
+    const resumedMs = this.#getInitialElapsedMs(displayedAtMs);
+    const stopwatch = new Stopwatch(displayedAtMs - resumedMs);
+    this.#display = { atMs: displayedAtMs, resumedMs, stopwatch };
     this.#schedulePass();
     this.#watchWallClock(stopwatch);
     this.#listener.onDisplay();
@@ -243,23 +250,9 @@ export class Round {
     }, CLOCK_RESOLUTION_MS);
   }
 
-  /**
-   * `elapsed_us` includes the first prompt's delay and omits the repeated prompt's. So the earlier session's origin
-   * replaces it, except as far as the wall clock's rounding or a step explains the difference. `min_elapsed_us` proves a
-   * step that no document observed.
-   * @param {number} displayedAtMs
-   */
+  /** @param {number} displayedAtMs */
   #getInitialElapsedMs(displayedAtMs) {
-    const serverElapsedMs = (this.#prompt.elapsed_us ?? 0) / 1000;
-    if (this.#previous?.originEpochMs === undefined) return serverElapsedMs;
-    const localElapsedMs = new Stopwatch(displayedAtMs).getOriginEpochMs() - this.#previous.originEpochMs;
-    const isClockStep = localElapsedMs < 0 || localElapsedMs - serverElapsedMs > MAX_WALL_CLOCK_CORRECTION_MS;
-    if (isClockStep) return serverElapsedMs;
-    const missingMs = Math.max(0, serverElapsedMs - localElapsedMs);
-    const elapsedMs =
-      localElapsedMs + (missingMs <= CLOCK_RESOLUTION_MS ? missingMs : Math.min(missingMs, getBackwardStepMs()));
-    const minElapsedMs = (this.#prompt.min_elapsed_us ?? 0) / 1000;
-    return Math.max(minElapsedMs, minElapsedMs - elapsedMs > CLOCK_RESOLUTION_MS ? serverElapsedMs : elapsedMs);
+    return computeResumedMs(this.#prompt, this.#delivery, this.#previous, displayedAtMs);
   }
 
   #getTimeToCutoffMs() {

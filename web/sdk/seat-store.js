@@ -2,9 +2,10 @@
 /** @import { RoundSnapshot } from './round.js' */
 
 const KEY_PREFIX = 'fairbuzz:seat:v1:';
+const CHECKPOINT_KEY_PREFIX = `${KEY_PREFIX}checkpoint:`;
 const RETENTION_MS = 24 * 60 * 60 * 1000;
 
-/** @typedef {{savedAtEpochMs: number, sessionId?: string, round?: RoundSnapshot}} SeatRecord */
+/** @typedef {{savedAtEpochMs: number, sessionId?: string, round?: RoundSnapshot, lastQuestion?: number}} SeatRecord */
 
 /**
  * Shares a seat's newest session ID and current round between reloads and tabs, through `localStorage`. Only the
@@ -84,6 +85,29 @@ export function recordSessionStart(token, sessionId) {
   // Full storage keeps the ID of an earlier session.
   const isRecorded = readRecord(key)?.sessionId === sessionId;
   return () => isRecorded && (readRecord(key)?.sessionId ?? sessionId) !== sessionId;
+}
+
+/** @param {string} sessionHash */
+export function loadLastQuestion(sessionHash) {
+  return readRecord(CHECKPOINT_KEY_PREFIX + sessionHash)?.lastQuestion;
+}
+
+/**
+ * @param {string} sessionHash
+ * @param {number} lastQuestion
+ */
+export function saveLastQuestion(sessionHash, lastQuestion) {
+  writeRecord(CHECKPOINT_KEY_PREFIX + sessionHash, { lastQuestion });
+}
+
+/** @param {string} sessionHash */
+export function deleteLastQuestion(sessionHash) {
+  accessStorage((storage) => storage.removeItem(CHECKPOINT_KEY_PREFIX + sessionHash));
+}
+
+/** @param {string} token */
+export function isSpectatorToken(token) {
+  return readClaims(token)?.role === 'spectator';
 }
 
 /**

@@ -1,9 +1,11 @@
 import { ConnectionPool } from './connection-pool.js';
 import { MediaPresenter } from './media-presenter.js';
 import { Outbox } from './outbox.js';
+import { isFirstDelivery, PromptCheckpoint } from './prompt-checkpoint.js';
 import { Round } from './round.js';
 import { updateSummary } from './round-summary.js';
-import { mayHaveSeat, recordSessionStart, SeatStore } from './seat-store.js';
+import { isSpectatorToken, mayHaveSeat, recordSessionStart, SeatStore } from './seat-store.js';
+/** @import { Connection } from './connection.js' */
 /** @import { ConnectionState, FinalState, StandbyMode } from './connection-pool.js' */
 /** @import { EndpointList } from './endpoint-list.js' */
 /** @import { PreloadStatus } from './media-loader.js' */
@@ -49,6 +51,8 @@ export class Session {
   #pool;
   /** @type {SeatStore | undefined} Set by the first welcome, except for a spectator, who has no seat. */
   #store;
+  /** @type {PromptCheckpoint | undefined} A spectator has none. */
+  #checkpoint;
   #isWelcomed = false;
   /** @type {Round | undefined} */
   round;
@@ -74,6 +78,7 @@ export class Session {
       (message) => this.#pool.send(message),
     );
     const hasLaterStart = recordSessionStart(getToken(), this.#sessionId);
+    if (!isSpectatorToken(getToken())) this.#checkpoint = new PromptCheckpoint(this.#sessionId, hasLaterStart);
     this.#pool = new ConnectionPool(
       endpoints,
       standby,
@@ -81,7 +86,7 @@ export class Session {
         createJoin: () => ({ type: 'join', token: getToken(), session_id: this.#sessionId, explicit_leave: true }),
         isReplaced: () => (this.#store && !this.isStopped ? this.#store.isReplaced() : hasLaterStart()),
         isSettled: () => this.#outbox.isEmpty() && (this.round?.question ?? 0) <= this.#lastRuledQuestion,
-        onMessage: (message) => this.#handleMessage(message),
+        onMessage: (message, connection) => this.#handleMessage(message, connection),
         onStateChange: (state) => this.#handleStateChange(state),
       },
       mayHaveSeat(getToken()),
@@ -113,18 +118,22 @@ export class Session {
       this.#media.stop();
       this.#outbox.clear();
       this.#store?.releaseSession();
+      this.#checkpoint?.stop();
     }
     this.#emitEvent('state', state);
   }
 
-  /** @param {Messages.ServerMessage} message */
-  #handleMessage(message) {
+  /**
+   * @param {Messages.ServerMessage} message
+   * @param {Connection} connection
+   */
+  #handleMessage(message, connection) {
     switch (message.type) {
       case 'welcome':
         this.#handleWelcome(message);
         break;
       case 'prompt':
-        this.#handlePrompt(message);
+        this.#handlePrompt(message, connection);
         break;
       case 'media':
         this.#media.preloadFiles(message);
@@ -185,8 +194,11 @@ export class Session {
     this.#emitEvent('judgement', judgement);
   }
 
-  /** @param {Messages.Prompt} prompt */
-  #handlePrompt(prompt) {
+  /**
+   * @param {Messages.Prompt} prompt
+   * @param {Connection} connection
+   */
+  #handlePrompt(prompt, { joinStopwatch }) {
     const { question } = prompt;
     this.#firstQuestion ||= Math.max(1, question - 1);
     if (question <= Math.max(this.#lastRuledQuestion, this.round?.question ?? 0)) {
@@ -195,7 +207,9 @@ export class Session {
       return;
     }
     this.round?.close();
-    const round = new Round(prompt, this.#store?.loadRound(), {
+    this.#checkpoint?.recordPrompt(question);
+    const delivery = { isFirst: isFirstDelivery(prompt), joinStopwatch };
+    const round = new Round(prompt, delivery, this.#store?.loadRound(), {
       onDisplay: () => {
         this.#pool.send({ type: 'displayed', question });
         this.#store?.saveRound(round.createSnapshot());

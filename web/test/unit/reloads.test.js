@@ -53,6 +53,55 @@ for (const { condition, stepMs, prompt } of [
   });
 }
 
+for (const { stepMs, elapsedUs, expectedUs } of [
+  { stepMs: -400, elapsedUs: 5_000_000, expectedUs: 1_990_000 },
+  { stepMs: -3_600_000, elapsedUs: 5_000_000, expectedUs: 1_990_000 },
+  { stepMs: 3_600_000, elapsedUs: 5_000_000, expectedUs: 1_990_000 },
+  { stepMs: 50, elapsedUs: 2_000_000, expectedUs: 2_000_000 },
+  { stepMs: 1000, elapsedUs: 2_000_000, expectedUs: 2_000_000 },
+]) {
+  test(`the prompt's bounds correct an unobserved step of ${stepMs} ms with elapsed_us ${elapsedUs}`, (context) => {
+    const browser = new FakeBrowser(context);
+    browser.startRound();
+    browser.advanceTime(2000);
+    browser.timeOriginMs = browser.wallClockOffsetMs += stepMs;
+    const bounds = { min_elapsed_us: 1_990_000, max_elapsed_us: elapsedUs };
+    const { player, events } = browser.startRound({ elapsed_us: elapsedUs, ...bounds });
+    player.answer(browser.createInputEvent());
+    assert.equal(events.answer[0].reaction_us, expectedUs);
+  });
+}
+
+for (const { condition, stepMs, elapsedUs } of [
+  { condition: 'is no forward step', stepMs: 0, elapsedUs: 2_000_000 },
+  { condition: 'is added to min_elapsed_us', stepMs: -2000, elapsedUs: 5_000_000 },
+]) {
+  test(`the delay of the repeated prompt ${condition}`, (context) => {
+    const browser = new FakeBrowser(context);
+    browser.startRound().player.close();
+    browser.advanceTime(2000);
+    browser.timeOriginMs = browser.wallClockOffsetMs += stepMs;
+    const { player, socket, events } = browser.joinPlayer();
+    browser.advanceTime(900);
+    socket.deliverPrompt({ elapsed_us: elapsedUs, min_elapsed_us: 2_000_000, max_elapsed_us: elapsedUs });
+    browser.renderFrame();
+    player.answer(browser.createInputEvent());
+    assert.equal(events.answer[0].reaction_us, 2_900_000);
+  });
+}
+
+test('a step gains no time if min_elapsed_us counts from the second display', (context) => {
+  const browser = new FakeBrowser(context);
+  browser.startRound();
+  browser.advanceTime(2000);
+  browser.startRound({ elapsed_us: 2_000_000 });
+  browser.advanceTime(1000);
+  browser.timeOriginMs = browser.wallClockOffsetMs -= 10_000;
+  const { player, events } = browser.startRound({ elapsed_us: 3_000_000, min_elapsed_us: 1_000_000 });
+  player.answer(browser.createInputEvent());
+  assert.equal(events.answer[0].reaction_us, 3_000_000);
+});
+
 test('a pass on another device closes the round', (context) => {
   const browser = new FakeBrowser(context);
   const { player } = browser.startRound({ elapsed_us: 900_000, passed: true });

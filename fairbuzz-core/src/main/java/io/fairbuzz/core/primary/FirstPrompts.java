@@ -2,13 +2,17 @@ package io.fairbuzz.core.primary;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.log.Seat;
+import io.fairbuzz.core.model.EarlierSessions;
 import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.RemoteReading;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -101,15 +105,34 @@ final class FirstPrompts {
         }
     }
 
+    /** {@code seat} is the committed seat of {@code player}. */
+    EarlierSessions describeEarlierSessions(
+            Player player, Participant participant, @Nullable Seat seat, QuestionAge age, long now) {
+        if (environment.getProtocolVersion() < NodeProtocol.VERSION_4 || !followsPromptedSession(player, participant)) {
+            return EarlierSessions.UNKNOWN;
+        }
+        List<Long> replaced =
+                seat != null && seat.sessionHash() == player.sessionHash ? seat.replacedSessions() : List.of();
+        // The seat lacks the first session after a leave or many reloads, which leaves the list empty.
+        int sessionCount = replaced.lastIndexOf(getFirstSessionHash(player, participant)) + 1;
+        return new EarlierSessions(
+                getMinElapsedMicros(player, now),
+                Math.max(0, age.getMaxMicros(now)),
+                replaced.subList(0, sessionCount));
+    }
+
     /** Returns a lower bound on the time since any page of {@code player} displayed the prompt, or 0. */
-    long getMinElapsedMicros(Player player, long now) {
+    private long getMinElapsedMicros(Player player, long now) {
         RemoteReading age = displayAgesByPlayer.get(player.id);
         return age == null ? 0 : Math.max(0, age.getMinReading(now));
     }
 
     boolean followsPromptedSession(Player player, Participant participant) {
-        return !unpromptedPlayers.contains(player.id)
-                && sessionHashesByPlayer.getOrDefault(player.id, participant.sessionHash()) != player.sessionHash;
+        return !unpromptedPlayers.contains(player.id) && getFirstSessionHash(player, participant) != player.sessionHash;
+    }
+
+    private long getFirstSessionHash(Player player, Participant participant) {
+        return sessionHashesByPlayer.getOrDefault(player.id, participant.sessionHash());
     }
 
     private void proposeFirstPrompt(@Nullable String playerId, long now) {

@@ -39,7 +39,7 @@ final class RoomTable {
         return rooms.computeIfAbsent(
                 committed.getId(),
                 roomId -> new PrimaryRoom(
-                        new Roster(committed, environment, pipeline, clock, timers, monitor),
+                        new Roster(committed, state, environment, pipeline, clock, timers, monitor),
                         new ClosedQuestions(committed, state, pipeline, environment),
                         new RulingReplay(roomId, state),
                         state.getArchive(),

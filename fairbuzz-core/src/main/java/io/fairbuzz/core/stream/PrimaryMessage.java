@@ -4,6 +4,7 @@ import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.EarlierSessions;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.core.model.OutcomeNotice;
@@ -113,34 +114,33 @@ public sealed interface PrimaryMessage extends Encodable {
      *
      * @param newSession whether the session differs from the one seated when the question opened
      * @param elapsedMicros an underestimate of the question's age
-     * @param minElapsedMicros a lower bound on the time since the player's first display, or 0, as before protocol version 4
      */
     record Resume(
             int handle,
             boolean eligible,
             boolean newSession,
             long elapsedMicros,
-            long minElapsedMicros,
+            EarlierSessions earlierSessions,
             boolean passed,
             @Nullable JudgedAnswer judged)
             implements PrimaryMessage {
-        static Resume read(BinaryReader reader, long minElapsedMicros) {
+        static Resume read(BinaryReader reader, EarlierSessions earlierSessions) {
             return new Resume(
                     reader.readInt(),
                     reader.readBoolean(),
                     reader.readBoolean(),
                     reader.readLong(),
-                    minElapsedMicros,
+                    earlierSessions,
                     reader.readBoolean(),
                     reader.readOptional(JudgedAnswer::read));
         }
 
         @Override
         public void write(BinaryWriter writer) {
-            if (minElapsedMicros == 0) {
+            if (earlierSessions.equals(EarlierSessions.UNKNOWN)) {
                 writer.writeByte(4);
             } else {
-                writer.writeByte(47).writeNumber(minElapsedMicros);
+                writer.writeByte(47).writeValue(earlierSessions);
             }
             writer.writeNumber(handle)
                     .writeBoolean(eligible)
@@ -226,7 +226,7 @@ public sealed interface PrimaryMessage extends Encodable {
             case 1 -> new Welcome(reader.readInt(), RoomSettings.read(reader), 0);
             case 2 -> new Disconnect(reader.readInt(), reader.readEnum(DisconnectReason.values()));
             case 3 -> Prompt.read(reader, false);
-            case 4 -> Resume.read(reader, 0);
+            case 4 -> Resume.read(reader, EarlierSessions.UNKNOWN);
             case 5 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong(), 0);
             case 6 -> new Reply(reader.readInt(), reader.readInt(), reader.readOptionalEnum(RefusalReason.values()));
             case 7 -> new Ruling(SharedRuling.read(reader), reader.readList(RulingRecipient::read));
@@ -235,7 +235,7 @@ public sealed interface PrimaryMessage extends Encodable {
             case 26 -> new Welcome(reader.readInt(), RoomSettings.read(reader), reader.readLong());
             case 30 -> Prompt.read(reader, true);
             case 31 -> new Cutoff(reader.readString(), reader.readInt(), reader.readLong(), reader.readLong());
-            case 47 -> Resume.read(reader, reader.readLong());
+            case 47 -> Resume.read(reader, EarlierSessions.read(reader));
             case 57 -> new RequestPings();
             case 70 -> new Media(MediaAnnouncement.read(reader), reader.readList(BinaryReader::readInt));
             default -> throw reader.createTagError(PrimaryMessage.class);

@@ -4,6 +4,7 @@ import io.fairbuzz.core.gateway.PlayerConnection;
 import io.fairbuzz.core.gateway.PlayerSession;
 import io.fairbuzz.core.gateway.SharedPrompt;
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.EarlierSessions;
 import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
@@ -18,7 +19,7 @@ final class TestConnection implements PlayerConnection {
     PlayerSession session;
     SharedPrompt prompt;
     long elapsedMicros;
-    long minElapsedMicros;
+    EarlierSessions earlierSessions = EarlierSessions.UNKNOWN;
     boolean passed;
     int pingCount;
     int controlPingId;
@@ -85,8 +86,12 @@ final class TestConnection implements PlayerConnection {
 
     @Override
     public void sendResumedPrompt(
-            SharedPrompt prompt, boolean eligible, long elapsedMicros, long minElapsedMicros, boolean passed) {
-        this.minElapsedMicros = minElapsedMicros;
+            SharedPrompt prompt,
+            boolean eligible,
+            long elapsedMicros,
+            EarlierSessions earlierSessions,
+            boolean passed) {
+        this.earlierSessions = earlierSessions;
         this.passed = passed;
         sendPrompt(prompt, eligible, elapsedMicros);
     }

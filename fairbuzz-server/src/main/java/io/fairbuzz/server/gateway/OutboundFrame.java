@@ -1,5 +1,6 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.core.model.EarlierSessions;
 import io.fairbuzz.protocol.player.JsonBuffer;
 import io.fairbuzz.protocol.player.ServerMessage;
 import io.fairbuzz.protocol.player.ServerMessageCodec;
@@ -24,11 +25,21 @@ sealed interface OutboundFrame {
 
     @SuppressWarnings("ArrayRecordComponent") // The prefix is shared and never modified.
     record Prompt(
-            byte[] prefix, String stamp, long elapsedMicros, boolean eligible, long minElapsedMicros, boolean passed)
+            byte[] prefix,
+            String stamp,
+            long elapsedMicros,
+            boolean eligible,
+            EarlierSessions earlierSessions,
+            boolean passed)
             implements OutboundFrame {
         @Override
         public void appendPayload(JsonBuffer output) {
-            ServerMessageCodec.appendResumeFields(minElapsedMicros, passed, output.appendRaw(prefix));
+            ServerMessageCodec.appendResumeFields(
+                    earlierSessions.minElapsedMicros(),
+                    earlierSessions.maxElapsedMicros(),
+                    earlierSessions.sessionHashes(),
+                    passed,
+                    output.appendRaw(prefix));
             ServerMessageCodec.appendPromptSuffix(stamp, elapsedMicros, eligible, output);
         }
     }

@@ -1,0 +1,38 @@
+import { CLOCK_RESOLUTION_MS, getBackwardStepMs, MAX_WALL_CLOCK_CORRECTION_MS, Stopwatch } from './stopwatch.js';
+/** @import { Prompt } from './messages.js' */
+/** @import { RoundSnapshot } from './round.js' */
+
+/**
+ * @typedef {object} PromptDelivery
+ * @property {boolean} isFirst Whether it is known that no earlier session has received the prompt, despite `elapsed_us`.
+ * @property {Stopwatch} joinStopwatch Counts from the connection's join, so it bounds the age of the prompt's times.
+ */
+
+/**
+ * Returns the reaction time that has passed when a session displays `prompt`.
+ *
+ * `elapsed_us` includes the first prompt's delay and omits the repeated prompt's. So the stored origin replaces it,
+ * unless the server's bounds prove a step of the wall clock, or the clock's rounding explains the difference.
+ * @param {Prompt} prompt
+ * @param {PromptDelivery} delivery
+ * @param {RoundSnapshot | undefined} previous What an earlier session saved for this question.
+ * @param {number} displayedAtMs
+ */
+export function computeResumedMs(prompt, delivery, previous, displayedAtMs) {
+  const serverMs = (prompt.elapsed_us ?? 0) / 1000;
+  if (previous?.originEpochMs === undefined) return delivery.isFirst ? 0 : serverMs;
+  const wallClockMs = new Stopwatch(displayedAtMs).getOriginEpochMs() - previous.originEpochMs;
+  const localMs = wallClockMs + Math.min(Math.max(0, serverMs - wallClockMs), getBackwardStepMs());
+
+  const roundTripMs = delivery.joinStopwatch.getElapsedMs(displayedAtMs);
+  const minMs = (prompt.min_elapsed_us ?? 0) / 1000;
+  const maxMs = Math.min(
+    (prompt.max_elapsed_us ?? Infinity) / 1000 + roundTripMs,
+    serverMs + MAX_WALL_CLOCK_CORRECTION_MS,
+  );
+  const isClockStep = localMs < Math.max(0, minMs - CLOCK_RESOLUTION_MS) || localMs > maxMs;
+  // `min_elapsed_us` omits a round trip, and counts from a later display if the report of the first was lost.
+  const reportedMs = minMs > 0 ? minMs + roundTripMs + (previous.resumedMs ?? 0) : Infinity;
+  const elapsedMs = Math.max(minMs, isClockStep ? Math.min(serverMs, reportedMs) : localMs);
+  return serverMs - elapsedMs <= CLOCK_RESOLUTION_MS ? Math.max(serverMs, elapsedMs) : elapsedMs;
+}

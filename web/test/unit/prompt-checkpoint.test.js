@@ -1,0 +1,86 @@
+import assert from 'node:assert/strict';
+import { createHash } from 'node:crypto';
+import { test } from 'node:test';
+import { hashSessionId } from '../../sdk/session-hash.js';
+import { FakeBrowser } from './fake-browser.js';
+
+/** @typedef {ReturnType<FakeBrowser['joinPlayer']>} TestSession */
+
+const TOKEN = `header.${btoa(JSON.stringify({ room_id: 'room', sub: 'ada' }))}.signature`;
+const ELAPSED_US = 2_000_000;
+
+const computeHash = (/** @type {string} */ text) => createHash('sha256').update(text).digest('hex').slice(0, 16);
+const getSessionHash = (/** @type {TestSession} */ { socket }) => computeHash(socket.getSent('join')[0].session_id);
+
+/**
+ * Returns the reaction time of a new session that answers at its display.
+ * @param {FakeBrowser} browser
+ * @param {Partial<import('../../sdk/index.js').Prompt>} prompt
+ */
+function measureResumedUs(browser, prompt) {
+  const { player, socket, events } = browser.joinPlayer({ token: TOKEN });
+  socket.deliverPrompt({ elapsed_us: ELAPSED_US, ...prompt });
+  browser.renderFrame();
+  player.answer(browser.createInputEvent());
+  return events.answer[0].reaction_us;
+}
+
+/** @type {Record<string, (browser: FakeBrowser, session: TestSession) => unknown>} */
+const STEPS = {
+  unloads: (browser) => browser.window.dispatchEvent(new Event('pagehide')),
+  'is restored': (browser) => browser.window.dispatchEvent(new Event('pageshow')),
+  closes: (_, { player }) => player.close(),
+  'is hidden'(browser) {
+    browser.document.hidden = true;
+    browser.window.dispatchEvent(new Event('visibilitychange'));
+  },
+  'sees a second tab'(browser) {
+    browser.joinPlayer({ token: TOKEN });
+    browser.window.dispatchEvent(new Event('storage'));
+  },
+  'gets question 1': (_, { socket }) => socket.deliverPrompt({ question: 1 }),
+  'gets question 2': (_, { socket }) => socket.deliverPrompt({ question: 2 }),
+  'fills the storage': (browser) =>
+    Object.defineProperty(browser.storage, 'setItem', { value: () => assert.fail('QuotaExceededError') }),
+  'loses later writes': (browser) =>
+    Object.defineProperties(browser.storage, { setItem: { value() {} }, removeItem: { value() {} } }),
+};
+
+for (const { steps, expectedUs } of [
+  { steps: ['unloads'], expectedUs: 0 },
+  { steps: ['closes'], expectedUs: 0 },
+  { steps: ['is hidden', 'gets question 1'], expectedUs: 0 },
+  { steps: ['gets question 1', 'sees a second tab'], expectedUs: 0 },
+  { steps: ['gets question 2', 'unloads'], expectedUs: ELAPSED_US },
+  { steps: ['sees a second tab', 'gets question 2'], expectedUs: ELAPSED_US },
+  { steps: ['is hidden', 'fills the storage', 'gets question 2'], expectedUs: ELAPSED_US },
+  { steps: ['loses later writes', 'gets question 2'], expectedUs: ELAPSED_US },
+  { steps: ['unloads', 'is restored', 'loses later writes', 'gets question 2'], expectedUs: ELAPSED_US },
+]) {
+  test(`question 2 resumes at ${expectedUs} us after a session that ${steps.join(', ')}`, (context) => {
+    const browser = new FakeBrowser(context);
+    const session = browser.joinPlayer({ token: TOKEN });
+    for (const step of steps) STEPS[step](browser, session);
+    assert.equal(measureResumedUs(browser, { question: 2, earlier_sessions: [getSessionHash(session)] }), expectedUs);
+  });
+}
+
+for (const [condition, createPrompt] of Object.entries({
+  'lists no sessions': () => ({}),
+  'lists another device': (/** @type {string} */ hash) => ({ earlier_sessions: [hash, computeHash('other')] }),
+  'reports a display': (/** @type {string} */ hash) => ({ earlier_sessions: [hash], min_elapsed_us: 1000 }),
+})) {
+  test(`elapsed_us applies despite a checkpoint if the prompt ${condition}`, (context) => {
+    const browser = new FakeBrowser(context);
+    const session = browser.joinPlayer({ token: TOKEN });
+    session.player.close();
+    assert.equal(measureResumedUs(browser, createPrompt(getSessionHash(session))), ELAPSED_US);
+  });
+}
+
+test('hashSessionId equals the prefix of SHA-256 for every supported length', () => {
+  for (let length = 0; length <= 55; length++) {
+    const sessionId = '1z141z3-'.repeat(7).slice(0, length);
+    assert.equal(hashSessionId(sessionId), computeHash(sessionId));
+  }
+});
