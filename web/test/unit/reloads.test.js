@@ -123,6 +123,20 @@ test(
   },
 );
 
+test(
+  'a forward step that no document observes adds no time after a late first prompt',
+  { todo: 'the stored time stays within the bounds of the prompt' },
+  (context) => {
+    const browser = new FakeBrowser(context);
+    browser.startRound();
+    browser.advanceTime(2000);
+    browser.timeOriginMs = browser.wallClockOffsetMs += 1000;
+    const { player, events } = browser.startRound({ elapsed_us: 5_000_000, max_elapsed_us: 5_000_000 });
+    player.answer(browser.createInputEvent());
+    assert.equal(events.answer[0].reaction_us, 2_000_000);
+  },
+);
+
 test('a new session resends the saved answer and accepts no other until the next question', (context) => {
   const browser = new FakeBrowser(context);
   const firstSession = browser.startRound();
