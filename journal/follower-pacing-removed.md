@@ -10,4 +10,4 @@
 
 **Cost.** More requests and fsyncs in a burst; not measured again (commit-path.md has the earlier gain).
 
-**Test.** `ReplicatedLogTest.everyEntryOfABurstIsSentToBothFollowersAtOnce`, written after the removal.
+**Tests.** `FollowerLagIT`, which fails on 0.3.0, and `ReplicatedLogTest.everyEntryOfABurstIsSentToBothFollowersAtOnce`, written after the removal.

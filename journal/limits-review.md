@@ -26,8 +26,8 @@ A model that wrote none of these checks compared each item with the code, the ma
 | Item | Result |
 |---|---|
 | 3,000 to 6,000 reconnections without a fault | No bug. The workload injects 0.002 x 250,000 players x 10 rounds = 5,000. With 3,000 players, a model tester counted 68 with that setting and 0 without |
-| Wrong winners under [overload](overload.md), [on one machine](overload-on-one-machine.md) and on [1,000 nodes](large-clusters.md) | Open. Those runs had older code, and most had dropped packets or a saturated generator. They were not repeated, so a server fault is not excluded |
-| Unflagged false wins by 150 ms after a restart of [100 nodes](large-failures.md) | Open. The generator may have caused them, or [a spike taken as the usual round trip](spike-as-usual-round-trip.md), which is fixed. The run was not repeated |
+| Wrong winners under [overload](overload.md), [on one machine](overload-on-one-machine.md) and on [1,000 nodes](large-clusters.md) | Open. Those runs had older code, and most had dropped packets or a saturated generator. [Smaller reruns](overload-reruns.md) showed no server fault, but had no packet loss |
+| Unflagged false wins by 150 ms after a restart of [100 nodes](large-failures.md) | Open. The generator may have caused them, or [a spike taken as the usual round trip](spike-as-usual-round-trip.md), which is fixed. They did not recur on [12 nodes](overload-reruns.md) |
 | No 100,000 seeds or five-machine promise check on the final code | [docs/testing.md](../docs/testing.md#simulation) states what the seeds show. The run on separate machines was not repeated |
 | Never run: Safari, phones, Android devices, real sleep, a real fsync error, the systemd unit, reordered TCP segments | Open. The tests have no such device or environment. They simulate sleep and fsync errors |
 
