@@ -57,6 +57,11 @@ public record ReplicaDirectory(Path path) {
         Files.deleteIfExists(getCommitFile());
     }
 
+    /** See {@link SoleMemberCheck}. */
+    Path getOutdatedFile() {
+        return path.resolve("outdated");
+    }
+
     Path getFormedFile() {
         return path.resolve("formed");
     }

@@ -57,6 +57,7 @@ final class ReplicaRecovery {
     private volatile @Nullable String exclusionReason;
 
     private volatile long ledTerm;
+    private volatile int committedMemberCount;
 
     private long nextWarningMillis = WARNING_INTERVAL_MILLIS;
 
@@ -181,6 +182,7 @@ final class ReplicaRecovery {
     /** This replica has committed its first entry as the leader of {@code term}. */
     void recordLeadership(long term) {
         ledTerm = term;
+        watermark.recordMemberCount(committedMemberCount);
         markCaughtUp();
     }
 
@@ -200,6 +202,11 @@ final class ReplicaRecovery {
 
     void recordMembers(List<String> members) {
         writeOrHalt(() -> history.addMembers(members));
+        committedMemberCount = members.size();
+        // A replica that is catching up also commits former memberships.
+        if (members.size() > 1 || stage == Stage.RECOVERED) {
+            watermark.recordMemberCount(members.size());
+        }
     }
 
     private void writeOrHalt(IoAction write) {

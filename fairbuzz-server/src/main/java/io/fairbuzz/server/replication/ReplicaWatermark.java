@@ -36,6 +36,7 @@ final class ReplicaWatermark implements AutoCloseable {
     /** Never stored, because this replica misses the starts of others while it does not run. */
     private final SequencedMap<String, Peer> peers = new LinkedHashMap<>();
 
+    private int memberCount;
     private long term;
     private LogPosition position;
 
@@ -43,6 +44,7 @@ final class ReplicaWatermark implements AutoCloseable {
         this.file = file;
         this.onFatalError = onFatalError;
         WatermarkFile.Content previous = file.getPreviousContent();
+        memberCount = previous.memberCount();
         term = previous.term();
         position = previous.position();
         coveredIncarnations = new ArrayList<>(previous.incarnations());
@@ -87,6 +89,16 @@ final class ReplicaWatermark implements AutoCloseable {
             coveredIncarnations.clear();
             continueIncarnations();
         }
+    }
+
+    synchronized void recordMemberCount(int committedMemberCount) {
+        memberCount = committedMemberCount;
+        writeContent();
+    }
+
+    /** Returns the position if the group last had other members, and otherwise {@link LogPosition#EMPTY}. */
+    synchronized LogPosition getReplicatedPosition() {
+        return memberCount > 1 ? position : LogPosition.EMPTY;
     }
 
     synchronized void recordTerm(long storedTerm) {
@@ -137,8 +149,8 @@ final class ReplicaWatermark implements AutoCloseable {
     }
 
     private void writeContent() {
-        writeOrHalt(
-                () -> file.writeContent(new WatermarkFile.Content(term, position, coveredIncarnations, incarnation)));
+        writeOrHalt(() -> file.writeContent(
+                new WatermarkFile.Content(term, position, coveredIncarnations, incarnation, memberCount)));
     }
 
     private void writeOrHalt(IoAction write) {

@@ -574,6 +574,44 @@ class ReplicaRecoveryTest {
         assertThat(resetCounts).containsExactly(0);
     }
 
+    /** Stops all nodes, and gives "a" its disk from a time when it was the only member. */
+    private void restoreDiskOfSoleMember() throws IOException {
+        group.changeMembers(List.of("a"));
+        group.readEntries("a");
+        group.killNodes("b", "c");
+        saveDiskCopy("a", "old");
+        group.startNode("d", List.of("a", "d"));
+        group.changeMembers(List.of("a", "d"));
+        group.commitEntry("ruling");
+        group.readEntries("a");
+        group.killNodes("a", "d");
+        group.replaceDirectory("a", "old");
+    }
+
+    @Test
+    void oldDiskOfASoleMemberIsRefusedAtEachStart() throws IOException {
+        restoreDiskOfSoleMember();
+        group.expectFatalErrors("old copy");
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            assertThatThrownBy(() -> group.startNode("a", MEMBERS)).hasMessageContaining("old copy");
+        }
+    }
+
+    /** Expected to fail: without its watermark, the replica equals one whose group has not grown. */
+    @Test
+    void oldDiskOfASoleMemberServesNoOldStateAfterAReboot() throws IOException {
+        restoreDiskOfSoleMember();
+        Files.delete(WatermarkFile.findPath("a", group.getDirectory("a")));
+        group.startNode("a", MEMBERS);
+
+        List<String> entries = group.readEntries("a");
+        assertThatThrownBy(
+                        () -> assertThat(entries).contains("ruling"),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void refusedOverrideChangesNothing() throws Exception {
         saveDiskCopy("b", "old");
