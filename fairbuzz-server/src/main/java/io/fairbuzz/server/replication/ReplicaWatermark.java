@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The highest term and log position that a replica has promised, kept in memory that outlasts its process. A disk that
@@ -27,6 +29,11 @@ final class ReplicaWatermark implements AutoCloseable {
     /** A start that was neither confirmed nor admitted has promised nothing, so the next one continues its incarnation. */
     private final long incarnation;
 
+    private final @Nullable String clusterId;
+
+    /** Another cluster may have used this path, and its watermark proves no rollback. */
+    private final boolean sameCluster;
+
     private final WatermarkFile file;
     private final BiConsumer<String, Throwable> onFatalError;
 
@@ -40,11 +47,14 @@ final class ReplicaWatermark implements AutoCloseable {
     private long term;
     private LogPosition position;
 
-    ReplicaWatermark(WatermarkFile file, BiConsumer<String, Throwable> onFatalError) {
+    ReplicaWatermark(WatermarkFile file, @Nullable String clusterId, BiConsumer<String, Throwable> onFatalError) {
         this.file = file;
         this.onFatalError = onFatalError;
         WatermarkFile.Content previous = file.getPreviousContent();
-        memberCount = previous.memberCount();
+        this.clusterId = clusterId;
+        // The ID is empty while a cluster is being founded.
+        sameCluster = !"".equals(clusterId) && Objects.equals(clusterId, previous.clusterId());
+        memberCount = sameCluster ? previous.memberCount() : 0;
         term = previous.term();
         position = previous.position();
         coveredIncarnations = new ArrayList<>(previous.incarnations());
@@ -56,7 +66,7 @@ final class ReplicaWatermark implements AutoCloseable {
 
     /** Only the term proves a rollback, because a leader can shorten an intact log. Must precede {@link #verifyDisk}. */
     synchronized boolean isDiskRolledBack(long storedTerm) {
-        return storedTerm < term;
+        return sameCluster && storedTerm < term;
     }
 
     /** Takes the state that the start has loaded, and returns the earlier incarnations whose promises it fulfills. */
@@ -150,7 +160,7 @@ final class ReplicaWatermark implements AutoCloseable {
 
     private void writeContent() {
         writeOrHalt(() -> file.writeContent(
-                new WatermarkFile.Content(term, position, coveredIncarnations, incarnation, memberCount)));
+                new WatermarkFile.Content(term, position, coveredIncarnations, incarnation, memberCount, clusterId)));
     }
 
     private void writeOrHalt(IoAction write) {

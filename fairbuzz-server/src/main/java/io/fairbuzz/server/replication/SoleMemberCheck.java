@@ -13,7 +13,6 @@ final class SoleMemberCheck {
     private final Path markerFile;
     private final ReplicaWatermark watermark;
 
-    /** {@link LogPosition#EMPTY} for a new replica, whose watermark may be that of another cluster. */
     private final LogPosition replicatedPosition;
 
     private LogPosition storedPosition = LogPosition.EMPTY;
@@ -22,8 +21,7 @@ final class SoleMemberCheck {
     SoleMemberCheck(ReplicaDirectory directory, ReplicaWatermark watermark) throws IOException {
         this.watermark = watermark;
         markerFile = directory.getOutdatedFile();
-        replicatedPosition =
-                Files.exists(directory.getVoteFile()) ? watermark.getReplicatedPosition() : LogPosition.EMPTY;
+        replicatedPosition = watermark.getReplicatedPosition();
         requireNoMarker();
     }
 

@@ -36,11 +36,22 @@ final class WatermarkFile {
     private static final int HEADER_BYTES = 3 * Long.BYTES;
     private static final Duration MIN_ORPHAN_AGE = Duration.ofMinutes(2);
 
-    record Content(long term, LogPosition position, List<Long> incarnations, long lastIncarnation, int memberCount) {
-        static final Content EMPTY = new Content(0, LogPosition.EMPTY, List.of(), Incarnations.UNKNOWN, 0);
+    record Content(
+            long term,
+            LogPosition position,
+            List<Long> incarnations,
+            long lastIncarnation,
+            int memberCount,
+            @Nullable String clusterId) {
+        static final Content EMPTY = new Content(0, LogPosition.EMPTY, List.of(), Incarnations.UNKNOWN, 0, null);
     }
 
-    private record Body(String replicaDirectory, List<Long> incarnations, long lastIncarnation, int memberCount) {}
+    private record Body(
+            String replicaDirectory,
+            List<Long> incarnations,
+            long lastIncarnation,
+            int memberCount,
+            @Nullable String clusterId) {}
 
     private record OpenFile(Path path, RandomAccessFile output) {}
 
@@ -98,7 +109,11 @@ final class WatermarkFile {
     /** A shorter body leaves bytes after its end, which the decoder ignores. */
     void writeContent(Content content) throws IOException {
         byte[] body = ClusterJson.encodeValue(new Body(
-                replicaDirectory.toString(), content.incarnations(), content.lastIncarnation(), content.memberCount()));
+                replicaDirectory.toString(),
+                content.incarnations(),
+                content.lastIncarnation(),
+                content.memberCount(),
+                content.clusterId()));
         writeBytes(encodeHeader(content.term(), content.position(), body.length)
                 .put(body)
                 .array());
@@ -144,7 +159,8 @@ final class WatermarkFile {
                         new LogPosition(header.getLong(), header.getLong()),
                         body.incarnations(),
                         body.lastIncarnation(),
-                        body.memberCount());
+                        body.memberCount(),
+                        body.clusterId());
     }
 
     /** Returns null if the process ended before it had written the body. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fairbuzz.core.model.ResetEpochs;
+import io.fairbuzz.core.recovery.LogPosition;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -610,6 +611,48 @@ class ReplicaRecoveryTest {
                         () -> assertThat(entries).contains("ruling"),
                         "the known issue is fixed; call the assertion directly")
                 .isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail: the two disks are a quorum of the only membership that they know. */
+    @Test
+    void oldDisksOfAFormerQuorumServeNoOldStateAfterAReboot() throws IOException {
+        List<String> formerMembers = List.of("a", "b");
+        List<String> newMembers = List.of("a", "b", "d", "e", "f");
+        group.changeMembers(formerMembers);
+        formerMembers.forEach(group::readEntries);
+        group.killNodes("c");
+        for (String nodeId : formerMembers) {
+            saveDiskCopy(nodeId, "old-" + nodeId);
+        }
+        List.of("d", "e", "f").forEach(nodeId -> group.startNode(nodeId, newMembers));
+        group.changeMembers(newMembers);
+        group.commitEntry("ruling");
+        group.killNodes(newMembers.toArray(String[]::new));
+        for (String nodeId : formerMembers) {
+            group.replaceDirectory(nodeId, "old-" + nodeId);
+            Files.delete(WatermarkFile.findPath(nodeId, group.getDirectory(nodeId)));
+            group.startNode(nodeId, formerMembers);
+        }
+
+        List<String> entries = group.readEntries("a");
+        assertThatThrownBy(
+                        () -> assertThat(entries).contains("ruling"),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void watermarksOfAnotherClusterStopNoIntactDisks() throws IOException {
+        group.killNodes("a", "b", "c");
+        for (String nodeId : MEMBERS) {
+            WatermarkFile file = new WatermarkFile(nodeId, group.getDirectory(nodeId));
+            file.writeContent(new WatermarkFile.Content(99, new LogPosition(99, 99), List.of(1L), 1, 3, "other"));
+            file.close();
+        }
+
+        group.startNodes(MEMBERS);
+
+        assertThat(group.readEntries("a")).containsExactly("question");
     }
 
     @Test
