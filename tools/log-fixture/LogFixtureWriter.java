@@ -6,6 +6,7 @@ import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.LogReplayer;
+import io.fairbuzz.core.model.RoomSettings;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ final class LogFixtureWriter {
             LogRecord.StartPlayerErasure.class,
             LogRecord.ContinuePlayerErasure.class,
             LogRecord.AdvanceRetentionClock.class,
-            LogRecord.CheckExpiry.class);
+            LogRecord.ExpireRoom.class);
 
     private static PrintStream output;
     private static LogReplayer follower;
@@ -46,7 +47,10 @@ final class LogFixtureWriter {
             output = stream;
             for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
                 int seed = index;
-                List<byte[]> entries = writeHistory(() -> new RandomWorkload(seed, follower.getState()).runSteps());
+                List<byte[]> entries = writeHistory(() -> {
+                    new RandomWorkload(seed, follower.getState()).runSteps();
+                    commitRareRecords();
+                });
                 writeHistory(() -> restoreFirstHalf(entries));
             }
         }
@@ -93,6 +97,19 @@ final class LogFixtureWriter {
                 .flatMap(entry -> LogEntry.decode(entry).records().stream())
                 .filter(record -> RESTORED_RECORD_TYPES.contains(record.getClass()))
                 .forEach(LogFixtureWriter::commitRecord);
+    }
+
+    /** Commits the records that {@link RandomWorkload} does not cause. */
+    private static void commitRareRecords() {
+        String roomId = "r0-zzzzzzzzzzzzzzzz";
+        commitRecord(new LogRecord.MarkHistoryLoss(follower.getState().getEpoch() + 1, true, 1L << 43));
+        commitRecord(new LogRecord.CreateRoom(roomId, new RoomSettings(100_000, 500_000)));
+        commitRecord(new LogRecord.InvitePlayers(roomId, List.of("ana")));
+        commitRecord(new LogRecord.SeatPlayer(roomId, "ben", 1));
+        commitRecord(new LogRecord.MarkSessionEnd(roomId, "ben", true));
+        commitRecord(new LogRecord.StartPlayerErasure(roomId, "ana"));
+        commitRecord(new LogRecord.RestartPlayerErasure(roomId, "ana"));
+        commitRecord(new LogRecord.CloseRoom(roomId, true));
     }
 
     private static void commitRecord(LogRecord record) {

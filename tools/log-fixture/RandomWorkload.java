@@ -2,6 +2,7 @@ package io.fairbuzz.core.scenario;
 
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
+import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Seeded host requests, player inputs and faults for the core of release 0.3.0. Held commits make it pipeline its records. */
+/** Seeded host requests, player inputs and faults for the core of release 0.4.0. Held commits make it pipeline its records. */
 final class RandomWorkload {
     private static final int STEP_COUNT = 500;
     /** Exceeds one page of results. */
@@ -36,7 +37,7 @@ final class RandomWorkload {
 
     void runSteps() {
         for (int step = 0; step < STEP_COUNT; step++) {
-            shard.protocolVersion = seed % 3 == 0 && step < STEP_COUNT / 3 ? 2 : 3;
+            shard.protocolVersion = seed % 3 == 0 && step < STEP_COUNT / 3 ? 3 : 4;
             if (step == 0) {
                 for (int index = 0; seed % 16 == 1 && index < LARGE_ROOM_PLAYER_COUNT; index++) {
                     joinPlayer("player" + index);
@@ -57,8 +58,7 @@ final class RandomWorkload {
             createRoom();
         } else if (action < 30) {
             HostRequest command = createCommand(lastQuestion);
-            int requiredVersion = command instanceof HostRequest.MigrateRoster ? 3 : command.getProtocolVersion();
-            shard.submitRequest(requiredVersion > shard.protocolVersion ? new HostRequest.AppendEmptyEntry() : command);
+            submitCommand(command);
         } else if (action < 42) {
             openQuestion(lastQuestion + 1);
         } else if (action < 54) {
@@ -75,7 +75,28 @@ final class RandomWorkload {
             shard.restartFromSnapshot();
         } else if (random.nextInt(3) == 0) {
             delayJoinsPastTimeLimit();
+        } else if (shard.protocolVersion >= 4) {
+            shard.commitsHeld = false;
+            shard.resetHistory();
+            shard.advanceMillis(100);
         }
+    }
+
+    private void submitCommand(HostRequest command) {
+        boolean isKeyed = command instanceof HostRequest.Judge || command instanceof HostRequest.SetBan
+                || command instanceof HostRequest.ErasePlayer || command instanceof HostRequest.CloseRoom;
+        if (isKeyed && shard.protocolVersion >= 4
+                && shard.submitRequest(new HostRequest.GetFencingToken()).getNow(null)
+                        instanceof HostReply.FencingTokenIssued issued) {
+            shard.submitRequest(new HostRequest.Fenced(issued.token(), command, "key" + random.nextInt()));
+        } else {
+            shard.submitRequest(command);
+        }
+    }
+
+    private HostRequest createMergeRequest() {
+        var page = committedState.getArchive().getRosterMerge().readNextPage(new byte[0], "n1", List.of("n1"));
+        return page == null ? new HostRequest.AppendEmptyEntry() : new HostRequest.MergeRoster(page);
     }
 
     private void delayJoinsPastTimeLimit() {
@@ -111,7 +132,7 @@ final class RandomWorkload {
             case 3 -> new HostRequest.SetBan(roomId, playerId, "reason");
             case 4, 5, 6 -> new HostRequest.SetBan(roomId, playerId, null);
             case 7 -> new HostRequest.RemovePlayer(roomId, playerId);
-            case 8, 9 -> new HostRequest.MigrateRoster();
+            case 8, 9 -> createMergeRequest();
             case 10, 11, 12 -> new HostRequest.ErasePlayer(roomId, playerId);
             case 13 -> new HostRequest.AnnounceMedia(List.of(roomId), List.of("https://cdn.test/" + playerId));
             case 14 -> random.nextBoolean() ? new HostRequest.CloseRoom(roomId) : new HostRequest.DeleteRoom(roomId);

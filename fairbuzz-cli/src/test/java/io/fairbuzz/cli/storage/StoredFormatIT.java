@@ -34,7 +34,8 @@ class StoredFormatIT {
                 new StoredFixture("release-0.1.0"),
                 new StoredFixture("release-0.2.0"),
                 new StoredFixture("release-0.3.0"),
-                new StoredFixture("release-0.4.0"));
+                new StoredFixture("release-0.4.0"),
+                new StoredFixture("stored-format-4"));
     }
 
     @Test

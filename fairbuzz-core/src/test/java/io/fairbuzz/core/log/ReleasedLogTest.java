@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -17,12 +18,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Replays the logs that {@code tools/log-fixture} took from release 0.3.0. Each record must have the effect, and each snapshot the
+ * Replays the logs that {@code tools/log-fixture} took from releases 0.3.0 and 0.4.0. Each record must have the effect, and each snapshot the
  * bytes, that it had there, or replicas diverge in an upgrade. An entry whose apply threw there must apply.
  */
 class ReleasedLogTest {
     private static final Path FIXTURE_FILE =
             Path.of(System.getProperty("log.fixture", "src/test/resources/release-0.3.0-logs.txt.gz"));
+
+    private static final Path FORMAT_4_FIXTURE_FILE = Path.of("src/test/resources/release-0.4.0-logs.txt.gz");
 
     enum ActionAfterEntry {
         NONE,
@@ -48,7 +51,8 @@ class ReleasedLogTest {
     @ParameterizedTest
     @EnumSource
     void replayStoresTheSameBytes(ActionAfterEntry action) throws IOException {
-        List<List<AppliedEntry>> histories = readHistories();
+        List<List<AppliedEntry>> histories = new ArrayList<>(readHistories(FIXTURE_FILE));
+        histories.addAll(readHistories(FORMAT_4_FIXTURE_FILE));
         for (int historyIndex = 0; historyIndex < histories.size(); historyIndex++) {
             List<AppliedEntry> history = histories.get(historyIndex);
             int lastAppliedIndex = history.size() - (history.getLast().hasThrown() ? 2 : 1);
@@ -77,7 +81,8 @@ class ReleasedLogTest {
     @Test
     void everyRecordTypeOfTheReleaseTakesEffect() throws IOException {
         Set<Class<?>> effectiveTypes = new HashSet<>();
-        for (AppliedEntry entry : readHistories().stream().flatMap(List::stream).toList()) {
+        for (AppliedEntry entry :
+                readHistories(FIXTURE_FILE).stream().flatMap(List::stream).toList()) {
             List<LogRecord> records = LogEntry.decode(entry.getBytes()).records();
             for (int index = 0; index < records.size() && !entry.hasThrown(); index++) {
                 if (entry.effects().charAt(index) == '1' || records.get(index) instanceof LogRecord.ConfirmLeadership) {
@@ -115,8 +120,18 @@ class ReleasedLogTest {
                         LogRecord.AnnounceMedia.class);
     }
 
-    private static List<List<AppliedEntry>> readHistories() throws IOException {
-        try (var input = new GZIPInputStream(Files.newInputStream(FIXTURE_FILE))) {
+    @Test
+    void formatFourFixtureHoldsEveryNewRecordTag() throws IOException {
+        assertThat(readHistories(FORMAT_4_FIXTURE_FILE).stream()
+                        .flatMap(List::stream)
+                        .flatMap(entry -> LogEntry.decode(entry.getBytes()).records().stream())
+                        .map(record -> Byte.toUnsignedInt(record.encode()[0]))
+                        .distinct())
+                .contains(30, 62, 63, 64, 71, 72, 80, 85, 86, 110, 111, 120);
+    }
+
+    private static List<List<AppliedEntry>> readHistories(Path file) throws IOException {
+        try (var input = new GZIPInputStream(Files.newInputStream(file))) {
             return Arrays.stream(new String(input.readAllBytes(), US_ASCII).split("\n\n"))
                     .map(history -> history.lines().map(AppliedEntry::parseLine).toList())
                     .toList();
