@@ -10,7 +10,7 @@ processes of c88d0081 unless stated otherwise.
 | Long polls share the primary's limit with writes | [Fixed](long-polls-block-writes.md) |
 | A negative round trip throws | [Fixed](negative-round-trip.md) |
 | A kill during a replica's deletion, then its reassignment | Reproduced, and [fixed](kill-during-replica-deletion.md) |
-| A higher election timeout does not help a handover on slow disks | **Open.** With 3 s and every fsync at 600 ms, SIGTERM's handover failed, and one write took 7.6 s, until an election. No write failed. No fix was tried |
+| A higher election timeout does not help a handover on slow disks | With 3 s and every fsync at 600 ms, the handover at SIGTERM timed out, and one write took 7.6 s. Lifting the 1 s cap of that timeout gave 7.3 s, because the election took 6 s, so the change was dropped. No write failed, and no promise bounds this delay |
 | A read-only key delays an erasure with a checkpoint | It does, for as long as it reads. The manual says so, the gauge stayed at 1, and the erasure followed the last read |
 | `verify` accepts unknown fields | It does, and prints only checked ones |
 | A failover interrupts a ban, removal, close or judgement | In process: the seats were released, and the `outcome` frames arrived |
