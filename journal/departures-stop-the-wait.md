@@ -9,6 +9,8 @@
   *lost* one (a silence, or any other end). Gateways report these times on the primary's clock. If the shard's last event is a departure,
   the waits run on. The times are those of reading, so a close that is held or replayed cannot overtake a later crash, which had
   [ruled this out](long-proxy-stop.md) before. Control pongs of frozen pages count as hearing for 2.5 s.
+- **A mistake:** At first the departed player's own wait ran on too. In stress seed 93004791, the only page reloaded during a stall, became away,
+  and missed a question. A closed page now stays present while no client is heard.
 - **Considered:** Stopping the clock only while two players are missing. That names the slower winner if the rival leaves and the proxy then crashes.
 - **Tests:** `DepartureTest`. On real processes the first case took 12.9 s, with the right winner, as when nobody leaves.
   `DisturbanceTest.roomWaitsWhileEveryRemainingConnectionIsAway` required the bug: it had the frozen page of [seed 30006511](rare-seeds.md) but

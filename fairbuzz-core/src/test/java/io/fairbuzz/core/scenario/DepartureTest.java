@@ -73,6 +73,20 @@ class DepartureTest {
     }
 
     @Test
+    void pageThatReloadsIntoAnOutageIsAwaitedUntilItsNextDeadline() {
+        missing.sendAnswer(400);
+        shard.advanceMillis(100);
+        other.session.onClosed(true);
+        missing.session.onPlannedClose(false);
+        shard.advanceMillis(12_000);
+        shard.openQuestion(2, 5000);
+        shard.advanceMillis(5000);
+        assertThat(shard.getJudgedRuling(2)).isNull();
+        shard.advanceMillis(3100);
+        assertThat(shard.getJudgedRuling(2)).isNotNull();
+    }
+
+    @Test
     void lossAfterADepartureStopsTheWait() {
         other.session.onClosed(true);
         shard.advanceMillis(50);
