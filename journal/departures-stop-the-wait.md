@@ -11,11 +11,13 @@
   [ruled this out](long-proxy-stop.md) before. Control pongs of frozen pages count as hearing for 2.5 s.
 - **A mistake:** At first the departed player's own wait ran on too. In stress seed 93004791, the only page reloaded during a stall, became away,
   and missed a question. A closed page now stays present while no client is heard.
+- **A second mistake:** A departure was dated at its close. In seed 95048528, two players left 0.6 s into a stall of every downlink, before they
+  counted as silent, and rooms ruled without the others. It is now dated at its last answered ping, and a silence at its detection.
 - **Considered:** Stopping the clock only while two players are missing. That names the slower winner if the rival leaves and the proxy then crashes.
 - **Tests:** `DepartureTest`. On real processes the first case took 12.9 s, with the right winner, as when nobody leaves.
   `DisturbanceTest.roomWaitsWhileEveryRemainingConnectionIsAway` required the bug: it had the frozen page of [seed 30006511](rare-seeds.md) but
   not its stall. Its replacement has both.
-- **Cost:** An outage that begins after the last departure is invisible, and so is a stall of only the downlink that begins up to 2 s before
-  it. The missing player then gets only the ordinary wait. While a node runs 0.3.0, only departures from the primary's node count.
-- **Still open:** If the shard's last event is a loss, the nodes read the same as in a proxy's outage, so only "no winner" is never wrong.
-  `KnownTimingIssuesTest` has a silence, a reset and 1001.
+- **Cost:** An outage that begins after the last departure is invisible.
+  The missing player then gets only the ordinary wait. While a node runs 0.3.0, only departures from the primary's node count.
+- **Still open:** If the shard's last event is a loss, or no round trip follows it, the nodes read the same as in a proxy's outage, so only "no winner" is never wrong.
+  `KnownTimingIssuesTest` has a silence, a reset, 1001 and an early leave.

@@ -35,9 +35,9 @@ class DepartureTest {
     @MethodSource("listDepartures")
     void lostPlayerIsAwaitedForOneAllowanceIfTheOthersDepart(Consumer<PlayerSession> departure) {
         missing.session.onClosed(false);
-        shard.advanceMillis(1000);
+        shard.advanceMillis(2100);
         departure.accept(other.session);
-        shard.advanceMillis(7100);
+        shard.advanceMillis(6000);
         assertThat(shard.getJudgedRuling(1)).isNull();
 
         assertOtherWinsWithin(400);
@@ -47,10 +47,10 @@ class DepartureTest {
     @MethodSource("listDepartures")
     void silentPlayerLeavesAWinnerIfTheOthersDepart(Consumer<PlayerSession> departure) {
         missing.silent = true;
-        shard.advanceMillis(2000);
+        shard.advanceMillis(4000);
         departure.accept(other.session);
 
-        assertOtherWinsWithin(16_000);
+        assertOtherWinsWithin(14_000);
     }
 
     @Test
@@ -122,6 +122,17 @@ class DepartureTest {
         other.silent = true;
         shard.advanceMillis(3000);
         other.session.onClosed(true);
+
+        assertWaitHasStopped();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDepartures")
+    void departureBeforeItsOwnSilenceIsDetectedExplainsNothing(Consumer<PlayerSession> departure) {
+        missing.silent = true;
+        other.silent = true;
+        shard.advanceMillis(1000);
+        departure.accept(other.session);
 
         assertWaitHasStopped();
     }

@@ -164,6 +164,19 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
     }
 
+    /** Without a round trip after the loss, the server observes the same as during a stall of the downlink. */
+    @Test
+    void questionHasAWinnerIfTheOthersLeaveJustAfterALoss() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        shard.advanceMillis(100);
+        slower.session.onClosed(true);
+        shard.advanceMillis(64_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
     /** A node of release 0.3.0 could not read the record of a session's end. */
     @Test
     void pagesThatClosedBeforeAFailoverDuringTheUpgradeAreAwaitedForAtMostTwoAllowances() {
