@@ -19,5 +19,6 @@
   not its stall. Its replacement has both.
 - **Cost:** An outage that begins after the last departure is invisible.
   The missing player then gets only the ordinary wait. While a node runs 0.3.0, only departures from the primary's node count.
+  If a connection is reset and all pages then close within 3 s, the question has a winner only after 23.5 s.
 - **Still open:** If the shard's last event is a loss, or no round trip follows it, the nodes read the same as in a proxy's outage, so only "no winner" is never wrong.
   `KnownTimingIssuesTest` has a silence, a reset, 1001 and an early leave.
