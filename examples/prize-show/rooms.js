@@ -159,8 +159,10 @@ export async function playQuestions(host, roomId, plans, ledger, reviewQueue) {
     const opening = host.openQuestion(roomId, question, { ...body, ...exclusion, ...allowlist });
     const opened = await opening.catch(async (error) => {
       if (!isKnockOut || error.code !== 'body_differs') return ignoreRestoredRoom(error);
-      // After a restart, a judgement or ban may have changed the qualifiers. Another prompt is a moderator's question.
-      if (!isDeepStrictEqual((await host.getQuestion(roomId, question)).body?.prompt, body.prompt)) throw error;
+      const { body: storedBody } = await host.getQuestion(roomId, question);
+      if (!isDeepStrictEqual(storedBody?.prompt, body.prompt)) throw error; // A moderator's question.
+      // A restart selects other qualifiers after a later judgement or ban. The first selection binds.
+      qualifierIds = storedBody?.allowed_players ?? qualifierIds;
       return undefined;
     });
     if (!opened && question > (await host.getRoom(roomId)).last_question) return;

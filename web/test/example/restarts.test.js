@@ -53,3 +53,23 @@ test("a moderator's question gets none of the plan's judgements", async (context
   await assert.rejects(runBackend(), { code: 'body_differs' });
   assert.deepEqual(writes, ['bans']);
 });
+
+test('a restart readmits no eliminated player in place of a banned finalist', async (context) => {
+  const directory = mkdtempSync(join(workDirectory, 'state-'));
+  const body = { prompt: 'Buzz' };
+  const finalistIds = ['ana', 'ben'];
+  const node = await startFakeNode(context, ({ method, path }) => {
+    if (method === 'PUT' && path.endsWith('/questions/2')) return { status: 409, body: { code: 'body_differs' } };
+    const answers = ['ana', 'ben', 'cyd'].map((player_id) => ({ player_id, status: 'ranked' }));
+    const players = [{ player_id: 'ben', presence: 'banned' }];
+    const lists = { ranking: [], judgements: [], players, questions: [], answers, next: null };
+    return { body: { ...lists, ranked_count: 0, last_question: 2, body: { ...body, allowed_players: finalistIds } } };
+  });
+  const host = new HostClient({ urls: [node.url], apiKey: 'key' });
+  const openQuestion = context.mock.method(host, 'openQuestion');
+  const plans = [{ body, qualifier_count: 2 }, { body }, { body }];
+
+  await playQuestions(host, 'r1', plans, new Ledger(join(directory, 'ledger.jsonl')), new ReviewQueue(directory));
+
+  assert.deepEqual(openQuestion.mock.calls[2].arguments, ['r1', 3, { ...body, allowed_players: finalistIds }]);
+});
