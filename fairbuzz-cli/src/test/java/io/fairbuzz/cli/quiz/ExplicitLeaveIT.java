@@ -34,10 +34,10 @@ class ExplicitLeaveIT extends QuizFixture {
         PlayerGrant grant = host.createTokens(roomId, List.of(playerId)).get().getFirst();
         var connection =
                 ScriptedConnection.openConnection(client, grant.endpoints().getFirst());
+        connection.closeOnWelcome(CloseCodes.NORMAL, reason);
         connection.sendFrame(
                 Map.of("type", "join", "token", grant.token(), "session_id", "first-session", "explicit_leave", true));
         connection.awaitFrame("welcome", 0);
-        connection.sendClose(CloseCodes.NORMAL, reason);
         connection.closeCode.get();
     }
 }

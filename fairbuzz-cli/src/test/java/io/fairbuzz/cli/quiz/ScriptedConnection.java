@@ -24,6 +24,7 @@ public final class ScriptedConnection implements WebSocket.Listener {
     final CompletableFuture<String> closeReason = new CompletableFuture<>();
     final List<JsonNode> frames = new CopyOnWriteArrayList<>();
 
+    private final CompletableFuture<Void> welcome = new CompletableFuture<>();
     private final StringBuilder fragments = new StringBuilder();
     private CompletableFuture<WebSocket> lastWrite;
 
@@ -46,7 +47,15 @@ public final class ScriptedConnection implements WebSocket.Listener {
         return connection;
     }
 
-    synchronized void sendClose(int code, String reason) {
+    /**
+     * Must precede the join, so that the close is sent from a listener callback. From another thread, it races with the
+     * JDK's automatic pong, which then fails the connection with "Output closed".
+     */
+    void closeOnWelcome(int code, String reason) {
+        welcome.thenRun(() -> sendClose(code, reason));
+    }
+
+    private synchronized void sendClose(int code, String reason) {
         lastWrite = lastWrite.thenCompose(socket -> socket.sendClose(code, reason));
     }
 
@@ -101,6 +110,8 @@ public final class ScriptedConnection implements WebSocket.Listener {
             notifyAll();
             if (frame.get("type").asText().equals("ping")) {
                 sendFrame(Map.of("type", "pong", "id", frame.get("id")));
+            } else if (frame.get("type").asText().equals("welcome")) {
+                welcome.complete(null);
             }
         }
         socket.request(1);
