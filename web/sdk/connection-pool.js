@@ -28,8 +28,6 @@ const REPLY_TIMEOUT_MS = 1500;
 const MAX_REPLY_TIMEOUT_DOUBLINGS = 3;
 const STANDBY_INTERVAL_MS = 5000;
 const SLOW_HANDSHAKE_MS = 600;
-/** From the last frame. Covers the detection of a loss and the longest reconnect allowance. */
-const LEAVE_TIMEOUT_MS = 15_000;
 
 const CLOSE_CODE_LEAVE = 1000;
 const CLOSE_CODE_TOO_LARGE = 1009;
@@ -58,7 +56,6 @@ const REMOVAL_REASONS = ['removed', 'banned', 'room_closed'];
 export class ConnectionPool {
   /** @type {ConnectionState} */
   state = 'connecting';
-  /** After the session has ended, the policy continues only to deliver its leave. */
   isStopped = false;
   closeReason = '';
   /** @type {Connection[]} Oldest first. Replaced, not mutated, so a loop may discard its elements. */
@@ -80,7 +77,6 @@ export class ConnectionPool {
   #staggerEndMs = 0;
   #nextDialAtMs = -Infinity;
   #nextStandbyAtMs = -Infinity;
-  #leaveDeadlineMs = -Infinity;
   #lastCheckAtMs = performance.now();
   #checkTimer = setInterval(() => {
     this.#applyPolicy();
@@ -120,27 +116,13 @@ export class ConnectionPool {
 
   /** @param {FinalState} state */
   stop(state) {
-    const wasStopped = this.isStopped;
+    if (this.isStopped) return;
     this.isStopped = true;
-    if (state === 'left') this.#leaveIfDue();
-    else this.#close(wasStopped ? CLOSE_CODE_LEAVE : CLOSE_CODE_SESSION_ENDED);
-    if (!wasStopped) this.#setState(state);
-  }
-
-  #leaveIfDue() {
-    if (this.#isConnected() || performance.now() >= this.#leaveDeadlineMs) this.#close(CLOSE_CODE_LEAVE);
-  }
-
-  #isConnected() {
-    return this.#connections.some((connection) => connection.isWelcomed && !this.#isOverdue(connection));
-  }
-
-  /** @param {number} code */
-  #close(code) {
     clearInterval(this.#checkTimer);
     clearTimeout(this.#dialTimer);
     this.#abortController.abort();
-    this.#closeConnections(() => true, code);
+    this.#closeConnections(() => true, state === 'left' ? CLOSE_CODE_LEAVE : CLOSE_CODE_SESSION_ENDED);
+    this.#setState(state);
   }
 
   #reconnect() {
@@ -154,9 +136,8 @@ export class ConnectionPool {
 
   /** Runs after every event and timer. */
   #applyPolicy() {
-    if (this.state === 'left') this.#leaveIfDue();
-    if (['connecting', 'left'].includes(this.state) && this.#listener.isReplaced()) this.stop('replaced');
-    if (this.#abortController.signal.aborted) return;
+    if (this.state === 'connecting' && this.#listener.isReplaced()) this.stop('replaced');
+    if (this.isStopped) return;
     const healthyCount = this.#listHealthyConnections().length;
     if (healthyCount === 0 && !this.#isRecovering) {
       this.#isRecovering = true;
@@ -167,7 +148,7 @@ export class ConnectionPool {
     if (this.#isRecovering || (healthyCount === 1 && this.#usesStandby())) this.#dialDueEndpoint();
     if (this.isStopped) return;
 
-    if (this.#isConnected()) {
+    if (this.#connections.some((connection) => connection.isWelcomed && !this.#isOverdue(connection))) {
       this.#setState('connected');
     } else if (this.state === 'connected') {
       this.#setState('reconnecting');
@@ -293,8 +274,7 @@ export class ConnectionPool {
   #handleMessage(connection, message) {
     if (message.type === 'welcome') this.#handleWelcome(connection, message);
     if (message.type === 'move') this.#handleMove(connection, message.endpoints);
-    if (connection.isWelcomed) this.#leaveDeadlineMs = performance.now() + LEAVE_TIMEOUT_MS;
-    if (!this.isStopped && connection.isWelcomed && !this.#isOverdue(connection)) this.#setState('connected');
+    if (connection.isWelcomed && !this.#isOverdue(connection)) this.#setState('connected');
     if (!this.isStopped) this.#listener.onMessage(message, connection);
     if (!this.#listener.isSettled()) this.#clearPings();
     else if (message.type === 'ping') this.#closeSurplusConnections(connection);

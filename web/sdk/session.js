@@ -84,7 +84,7 @@ export class Session {
       standby,
       {
         createJoin: () => ({ type: 'join', token: getToken(), session_id: this.#sessionId, explicit_leave: true }),
-        isReplaced: () => (this.#store && !this.isStopped ? this.#store.isReplaced() : hasLaterStart()),
+        isReplaced: () => this.#store?.isReplaced() ?? hasLaterStart(),
         isSettled: () => this.#outbox.isEmpty() && (this.round?.question ?? 0) <= this.#lastRuledQuestion,
         onMessage: (message, connection) => this.#handleMessage(message, connection),
         onStateChange: (state) => this.#handleStateChange(state),

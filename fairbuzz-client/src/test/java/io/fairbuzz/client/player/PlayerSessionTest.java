@@ -224,23 +224,8 @@ class PlayerSessionTest implements PlayerListener {
     void onlyLeavingGivesUpTheSeat() {
         session.reconnect();
         session.leaveRoom();
-        environment.connections.get(1).completeHandshake();
-        environment
-                .connections
-                .get(1)
-                .listener
-                .onMessage(new ServerMessage.Welcome("room", "ana", List.of(), null, false));
         session.reconnect();
         assertThat(environment.outputs).endsWith("0 < close c1 keep", "0 < dial c2 a", "0 < close c2 leave");
-    }
-
-    @Test
-    void leaveWithoutAConnectionEndsAtItsTimeout() {
-        session.reconnect();
-        session.leaveRoom();
-        environment.advanceMillis(60_000);
-        assertThat(environment.outputs).last().asString().matches("15000 < close c\\d+ leave");
-        assertThat(events).isEmpty();
     }
 
     @Test

@@ -120,7 +120,6 @@ final class SimulatedPlayer implements PlayerListener, Connector {
             scheduleIfActive(startAt + plan.leaveMicros(), () -> {
                 recorder.recordLeave();
                 session.leaveRoom();
-                session.disconnect(); // The app exits.
             });
         }
         if (traits.stopReadingRound() != 0) {
