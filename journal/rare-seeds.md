@@ -108,12 +108,24 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
 | 91,000,000 | 20,000 | c88d0081 | Rooms of up to 7; faults at most 3 s apart | 91009207 |
 | 92,000,000 | 30,000 | c88d0081 | One room; only restarts, slow disks and a slow network | 92018309 ([open](discarded-age-report.md#still-open)) |
 | 93,000,000 | 25,000 | About 07847ef5 | Rooms of up to 7; faults at most 3 s apart | 0 |
+| 95,000,000 | 50,000, stopped | 79a9346f | None | 95048528, and 95053585 just after |
+| 96,000,000 | 25,000, stopped | 79a9346f | One room of up to 4; faults at most 8 s apart | 0 |
+| 97,000,000 | 10,000, stopped | 79a9346f | Rooms of up to 7; faults at most 3 s apart | 0 |
+| 98,000,000 | 6,000 | 4cf0ad34 | Only proxy stalls, 70% of them over 25 s | 1, with every replica stalled as in 91009207 |
+| 98,000,000 | 6,000 | 79a9346f | The same | 11 |
+| 98,100,000 | 5,000, stopped | About a1a74cb8 | The same | 0 |
+| 98,200,000 | 15,000 | About a1a74cb8 | The same, with one room of up to 4 | 0 |
+| 99,000,000 | 40,000 | The core of a1a74cb8 | None | 0 |
 
 72082382 was an error of the check. A paused gateway wrote one ruling and paused again, and the player left before it wrote the next.
 The check took the first frame for proof of a working path. It now treats it like a delayed prompt; with only that change, the seed passes.
 
 In 91009207, all three replicas were cut off from clients. A fourth node heard one player, so the wait ran out for another, who knew only the
 replicas' endpoints.
+
+The failures on 79a9346f lost answers or prompts to a new rule, which let waits run after the last client's departure. A close frame that
+arrived during a stall counted as one. a1a74cb8 dates a departure at the connection's last answered ping. Only one stall in 20 is long
+by default, so the variant with long stalls found this about 50 times as often.
 
 No stuck clock caused a `time_limit` ruling in the 242 that were examined, from the three ranges on c88d0081. Each question was open during one injected
 proxy stall of at least 50 s, and was ruled at most 11 s after the last fault. `P5_TIME_LIMIT_HAS_A_CAUSE` now requires such a cause.
