@@ -211,7 +211,8 @@ public final class RecoveryRule {
 
     /**
      * Initial members that no log has heard of may be newer than every reported log, as when removed replicas return
-     * together with a member's empty disk. Without a leader to confirm the log, they must report as well.
+     * together with a member's empty disk. Without a leader to confirm the log, they must report as well. So must those that a
+     * recovery has removed, because the logs may be copies from before their replacement.
      */
     private List<List<String>> listPossibleMemberSets(ReplicaReport best, Collection<ReplicaReport> reports) {
         List<List<String>> memberSets = new ArrayList<>(List.of(best.members(), best.oldMembers()));
@@ -227,9 +228,14 @@ public final class RecoveryRule {
             unconfirmedSets.add(report.initialMembers());
         }
         unconfirmedSets.stream()
-                .filter(memberSet -> !loggedNodes.containsAll(memberSet))
+                .filter(memberSet -> !loggedNodes.containsAll(memberSet) || isReduced(best.members(), memberSet))
                 .forEach(memberSets::add);
         return memberSets;
+    }
+
+    /** The only member of a group has elected itself before any round. */
+    private static boolean isReduced(List<String> loggedMembers, List<String> initialMembers) {
+        return loggedMembers.size() > 1 && 2 * loggedMembers.size() < initialMembers.size();
     }
 
     private boolean hasConfirmingQuorum(List<String> memberSet, Map<String, ReplicaReport> reports) {
