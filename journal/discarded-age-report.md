@@ -16,7 +16,9 @@ In seed 92018309, one of 30,000 with only restarts and slow disks or networks, t
 third had not heard of it. One of the two came back with the opening inside its snapshot, and the other with an empty disk, so no
 log held its clock readings. The answer counted, flagged `unverified_round_trip`.
 
-Keeping reported ages cannot help, because none was sent. A fix needs a reading in each stored question, and a message that asks a lagging
+In seed 99055868, four of five replicas restarted while the fifth was recovering from an empty disk. It got the opening 12 s late, in a snapshot.
+
+Keeping reported ages cannot help, because a replica asks for none while it knows of no open question. A fix needs a reading in each stored question, and a message that asks a lagging
 replica to convert it. That change of the stored format was not attempted. `AgeExchangeTest` has the expected failure.
 
 Stress seed 83030395 had the same symptom after two restarts within 0.5 s of the opening, which fits either cause.
