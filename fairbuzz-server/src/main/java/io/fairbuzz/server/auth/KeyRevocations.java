@@ -23,9 +23,9 @@ final class KeyRevocations {
     private static final String WORD = "[!-~&&[^\"',;:\\[\\]{}]]++";
     private static final String COMMENT = "(?://|#|;|--).*|/\\*(?s:.*?)(?:\\*/|\\z)";
 
-    /** A comment, or a string or word whose quotes may be missing, with the {@code assignment} that may make it a field's name. */
+    /** A list's end, a comment, or a string or word whose quotes may be missing, with the {@code assignment} that may make it a field's name. */
     private static final Pattern TOKEN = Pattern.compile(
-            "%1$s|(?<value>\"[^\"\\n]*+\"(?!%2$s)|[\"']?%2$s[\"']?)(?<assignment>\\s*+(?::|[;=,]?\\s*+\\[))?"
+            "]|%1$s|(?<value>\"[^\"\\n]*+\"(?!%2$s)|[\"']?%2$s[\"']?)(?<assignment>\\s*+(?::|[;=,]?\\s*+\\[))?"
                     .formatted(COMMENT, WORD));
 
     /** What a template renders for an unset variable. Nobody chose to delete a key. */
@@ -91,6 +91,8 @@ final class KeyRevocations {
                 fieldKeys.add(key);
             } else if (token.group("assignment") != null) {
                 fieldKeys = keysByField.computeIfAbsent(value, _ -> new HashSet<>());
+            } else if (token.group().equals("]")) {
+                fieldKeys = new HashSet<>();
             }
         }
         return keysByField;

@@ -261,6 +261,8 @@ class ClientSecurityTest {
                 "'api_keys': [\n  ; 'OLD',\n'KEPT']",
                 "'api_keys': ['KEPT' ; 'OLD'\n]",
                 "'api_keys': ['KEPT',;'OLD'\n]",
+                "'api_keys': ['KEPT'], 'OLD'",
+                "'api_keys': ['KEPT'] (was 'OLD' )",
                 "'api_keys': ['KEPT, # 'OLD'\n]",
                 "'api_keys': ['KEPT', 'new, // 'OLD'\n]",
                 "'api_keys': ['KEPT', /* 'OLD'\n]",
