@@ -47,7 +47,8 @@ class FollowerLagIT extends ClusterFixture {
             }
             String roomId = roomIds.getFirst();
 
-            List<Duration> lags = new ArrayList<>();
+            List<Duration> rulingLags = new ArrayList<>();
+            List<Duration> judgementLags = new ArrayList<>();
             QuestionBody awaitsNobody = QuestionBody.of("?").withAllowedPlayers(List.of("absent"));
             for (int question = 1; question <= QUESTION_COUNT; question++) {
                 host.openQuestion(roomId, question, awaitsNobody).join();
@@ -57,12 +58,13 @@ class FollowerLagIT extends ClusterFixture {
                     lastLoggedText = "void of question " + question + ".";
                     host.voidQuestion(roomId, question, lastLoggedText).join();
                 }
-                lags.add(measureLag(lastLoggedText));
+                (question % 2 == 0 ? judgementLags : rulingLags).add(measureLag(lastLoggedText));
             }
-            assertThat(lags)
-                    .filteredOn(lag -> lag.toMillis() > 80)
-                    .as("lags over 80 ms from a confirmation to the last replica's log")
-                    .hasSizeLessThan(QUESTION_COUNT / 2);
+            assertThat(List.of(rulingLags, judgementLags))
+                    .allSatisfy(lags -> assertThat(lags)
+                            .filteredOn(lag -> lag.toMillis() > 80)
+                            .as("lags over 80 ms from a confirmation to the last replica's log")
+                            .hasSizeLessThan(lags.size() / 2));
         } finally {
             playerClient.shutdownNow();
         }

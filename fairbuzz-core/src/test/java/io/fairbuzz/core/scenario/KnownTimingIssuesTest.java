@@ -177,6 +177,18 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
     }
 
+    /** No connection remains that could show the outage. */
+    @Test
+    void lostPlayerIsAwaitedDuringAnOutageAfterTheLastDeparture() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        shard.advanceMillis(2100);
+        slower.session.onClosed(true);
+        shard.advanceMillis(20_000);
+
+        expectFailure(() -> assertThat(shard.getJudgedRuling(1)).isNull());
+    }
+
     /** A node of release 0.3.0 could not read the record of a session's end. */
     @Test
     void pagesThatClosedBeforeAFailoverDuringTheUpgradeAreAwaitedForAtMostTwoAllowances() {
