@@ -8,7 +8,9 @@
   Chromium sent 4005 for a closed tab, a reload and a navigation.
 - **Tests:** `pagehide closes with 4005…` in `sessions.test.js`, and `pages that close together leave a winner` in `sessions.spec.js`.
   On real processes, two closes took 5.1 s.
-- **Cost:** A reloading page is awaited until its ordinary deadline, as in 0.3.0, and no longer for at least 4.6 s.
+- **A mistake:** At first this took away a reloading page's minimum wait of 4.6 s. A model tester of the waits showed that a reload on a
+  900 ms link then lost with 300 ms against 900 ms. The close now has the reason `unload`, which keeps that wait
+  (`CloseCauseTest.pagesThatAreUnloadedTogetherAreAwaitedForOneJoin`).
 - **Still open:** The SDK of 0.3.0 sends 1001, and so did Firefox in all three cases. A frame from `beforeunload` reached the node before
   Firefox's reloads and navigations, but not before a closed tab, and that event can be cancelled. So it is not used.
 - **Still open during the upgrade:** A node of 0.3.0 cannot read `MarkSessionEnd`, so a new primary takes closed pages for players whom the

@@ -98,9 +98,13 @@ export class ConnectionPool {
     this.#listener = listener;
     watchNetworkChanges(() => this.#reconnect(), this.#abortController.signal);
     // If the page returns from the back/forward cache, the next check reconnects.
-    globalThis.addEventListener?.('pagehide', () => this.#closeConnections(() => true, CLOSE_CODE_SESSION_ENDED), {
-      signal: this.#abortController.signal,
-    });
+    globalThis.addEventListener?.(
+      'pagehide',
+      () => this.#closeConnections(() => true, CLOSE_CODE_SESSION_ENDED, 'unload'),
+      {
+        signal: this.#abortController.signal,
+      },
+    );
     this.#applyPolicy();
   }
 
@@ -384,10 +388,10 @@ export class ConnectionPool {
   }
 
   /** @param {(connection: Connection) => boolean} predicate */
-  #closeConnections(predicate, code = CLOSE_CODE_SURPLUS) {
+  #closeConnections(predicate, code = CLOSE_CODE_SURPLUS, reason = '') {
     const closedConnections = this.#connections.filter(predicate);
     this.#connections = this.#connections.filter((connection) => !closedConnections.includes(connection));
-    for (const connection of closedConnections) connection.close(code);
+    for (const connection of closedConnections) connection.close(code, reason);
   }
 
   #listHealthyConnections() {

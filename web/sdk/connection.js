@@ -104,12 +104,13 @@ export class Connection {
   /**
    * Detaches the listener at once, because the closing handshake can take many seconds on a dead link.
    * @param {number} code
+   * @param {string} [reason]
    */
-  close(code) {
+  close(code, reason = '') {
     this.#abortController.abort();
     // Both tell a leave from a proxy's close with the same code. A proxy or a wrapper of WebSocket may drop the reason.
     if (code === CLOSE_CODE_NORMAL && this.token !== undefined) this.send({ type: 'leave' });
-    this.#socket?.close(code, code === CLOSE_CODE_NORMAL ? 'leave' : '');
+    this.#socket?.close(code, code === CLOSE_CODE_NORMAL ? 'leave' : reason);
   }
 
   /** @param {ConnectionListener} listener */

@@ -25,10 +25,11 @@ class FakeSocket extends EventTarget {
   }
 
   /** @param {number} code */
-  close(code) {
+  close(code, reason = '') {
     if (this.readyState > FakeSocket.OPEN) return;
     this.readyState = 2;
     this.clientCloseCode = code;
+    this.clientCloseReason = reason;
   }
 
   /** @param {string} type */

@@ -43,6 +43,7 @@ test('pagehide closes with 4005, and a page that is restored continues its sessi
   player.answer(browser.createInputEvent());
   browser.window.dispatchEvent(new Event('pagehide'));
   assert.deepEqual([socket.clientCloseCode, browser.sockets.length], [4005, 1]);
+  assert.equal(socket.clientCloseReason, 'unload');
 
   browser.advanceTime(1000);
   const nextSocket = browser.getLastSocket().acceptJoin();

@@ -165,6 +165,14 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** Like {@link ReportPlannedClose}, for a page that may be reloading. Needs protocol version 4. */
+    record ReportPageUnload(int handle, long allowanceMicros) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(58).writeNumber(handle).writeNumber(allowanceMicros);
+        }
+    }
+
     /** Precedes the {@link Detach} of a connection that the gateway has closed for its silence. Needs protocol version 4. */
     record ReportTimeout(int handle) implements GatewayMessage {
         @Override
@@ -245,6 +253,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 55 -> new ReportAmbiguousClose(reader.readInt(), reader.readLong());
             case 56 -> new ReportTimeout(reader.readInt());
             case 57 -> new ReportActivity(new ClientActivity(reader.readLong(), reader.readLong(), reader.readLong()));
+            case 58 -> new ReportPageUnload(reader.readInt(), reader.readLong());
             case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());
             default -> throw reader.createTagError(GatewayMessage.class);
         };

@@ -29,6 +29,17 @@ class CloseCauseTest {
     }
 
     @Test
+    void pagesThatAreUnloadedTogetherAreAwaitedForOneJoin() {
+        shard.joinPlayer(shard.gatewayA, "neighbor").session.onPageUnloaded();
+        fastest.session.onPageUnloaded();
+        openQuestionAndAnswer();
+        shard.advanceMillis(4200);
+        assertThat(other.ruling).isNull();
+        shard.advanceMillis(200);
+        assertThat(other.ruling).isNotNull();
+    }
+
+    @Test
     void closeOfTheOnlyPageEndsItsWaitAlthoughNoClientIsHeard() {
         other.session.onClosed(true);
         shard.advanceMillis(1000);

@@ -33,6 +33,9 @@ public final class CloseCodes {
     /** From a client: the session has ended, and the seat is kept. */
     public static final int SESSION_ENDED = 4005;
 
+    /** The reason with {@link #SESSION_ENDED} from a page that may be reloading. */
+    public static final String UNLOAD_REASON = "unload";
+
     private CloseCodes() {}
 
     /** Returns the close reason that a client sends with {@code closeCode}. */
