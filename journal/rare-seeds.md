@@ -115,7 +115,7 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
 | 98,000,000 | 6,000 | 79a9346f | The same | 11 |
 | 98,100,000 | 5,000, stopped | About a1a74cb8 | The same | 0 |
 | 98,200,000 | 15,000 | About a1a74cb8 | The same, with one room of up to 4 | 0 |
-| 99,000,000 | 56,000 | The core of a1a74cb8 | None | 99055868 ([open](discarded-age-report.md#still-open)) |
+| 99,000,000 | 100,000 | The core of a1a74cb8 | None | 99055868 ([open](discarded-age-report.md#still-open)) |
 
 72082382 was an error of the check. A paused gateway wrote one ruling and paused again, and the player left before it wrote the next.
 The check took the first frame for proof of a working path. It now treats it like a delayed prompt; with only that change, the seed passes.

@@ -84,3 +84,14 @@ test('hashSessionId equals the prefix of SHA-256 for every supported length', ()
     assert.equal(hashSessionId(sessionId), computeHash(sessionId));
   }
 });
+
+test('a tab continues from a display in the tab that it has just replaced', { todo: 'a known issue' }, (context) => {
+  const browser = new FakeBrowser(context);
+  const oldTab = browser.joinPlayer({ token: TOKEN });
+  const { player, socket, events } = browser.joinPlayer({ token: TOKEN });
+  oldTab.socket.deliverPrompt();
+  socket.deliverPrompt({ elapsed_us: ELAPSED_US, earlier_sessions: [getSessionHash(oldTab)] });
+  browser.renderFrame();
+  player.answer(browser.createInputEvent());
+  assert.equal(events.answer[0].reaction_us, 0);
+});

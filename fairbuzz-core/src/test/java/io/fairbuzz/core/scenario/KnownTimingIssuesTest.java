@@ -189,6 +189,21 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(shard.getJudgedRuling(1)).isNull());
     }
 
+    /** The times of departures are not replicated. */
+    @Test
+    void questionHasAWinnerIfThePrimaryFailsAfterTheLastDeparture() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        shard.advanceMillis(2100);
+        slower.session.onPlannedClose(false);
+        shard.advanceMillis(500);
+        shard.failOver();
+        shard.advanceMillis(70_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
     /** A node of release 0.3.0 could not read the record of a session's end. */
     @Test
     void pagesThatClosedBeforeAFailoverDuringTheUpgradeAreAwaitedForAtMostTwoAllowances() {
