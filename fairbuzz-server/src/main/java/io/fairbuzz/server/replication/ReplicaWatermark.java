@@ -47,6 +47,9 @@ final class ReplicaWatermark implements AutoCloseable {
     private long term;
     private LogPosition position;
 
+    /** The previous watermark if the disk is behind it. The file keeps its term and position until admission, to check the next disk. */
+    private WatermarkFile.Content unreachedWatermark = WatermarkFile.Content.EMPTY;
+
     ReplicaWatermark(WatermarkFile file, @Nullable String clusterId, BiConsumer<String, Throwable> onFatalError) {
         this.file = file;
         this.onFatalError = onFatalError;
@@ -72,6 +75,9 @@ final class ReplicaWatermark implements AutoCloseable {
     /** Takes the state that the start has loaded, and returns the earlier incarnations whose promises it fulfills. */
     synchronized List<Long> verifyDisk(long storedTerm, LogPosition storedPosition) {
         if (storedTerm < term || storedPosition.compareTo(position) < 0) {
+            if (sameCluster) {
+                unreachedWatermark = file.getPreviousContent();
+            }
             term = 0;
             position = LogPosition.EMPTY;
             coveredIncarnations.clear();
@@ -83,6 +89,7 @@ final class ReplicaWatermark implements AutoCloseable {
     /** The other members have confirmed the result of {@link #verifyDisk}. */
     synchronized void continueIncarnations() {
         if (!coveredIncarnations.contains(incarnation)) {
+            unreachedWatermark = WatermarkFile.Content.EMPTY;
             coveredIncarnations.add(incarnation);
             if (coveredIncarnations.size() > MAX_INCARNATION_COUNT) {
                 coveredIncarnations.removeFirst();
@@ -113,13 +120,13 @@ final class ReplicaWatermark implements AutoCloseable {
 
     synchronized void recordTerm(long storedTerm) {
         term = Math.max(term, storedTerm);
-        writeOrHalt(() -> file.writeWatermark(term, position));
+        writeOrHalt(() -> file.writeWatermark(getFileTerm(), getFilePosition()));
     }
 
     synchronized void recordPosition(LogPosition storedPosition) {
         if (storedPosition.compareTo(position) > 0) {
             position = storedPosition;
-            writeOrHalt(() -> file.writeWatermark(term, position));
+            writeOrHalt(() -> file.writeWatermark(getFileTerm(), getFilePosition()));
         }
     }
 
@@ -158,9 +165,17 @@ final class ReplicaWatermark implements AutoCloseable {
         writeOrHalt(file::close);
     }
 
+    private long getFileTerm() {
+        return Math.max(term, unreachedWatermark.term());
+    }
+
+    private LogPosition getFilePosition() {
+        return position.compareTo(unreachedWatermark.position()) < 0 ? unreachedWatermark.position() : position;
+    }
+
     private void writeContent() {
-        writeOrHalt(() -> file.writeContent(
-                new WatermarkFile.Content(term, position, coveredIncarnations, incarnation, memberCount, clusterId)));
+        writeOrHalt(() -> file.writeContent(new WatermarkFile.Content(
+                getFileTerm(), getFilePosition(), coveredIncarnations, incarnation, memberCount, clusterId)));
     }
 
     private void writeOrHalt(IoAction write) {

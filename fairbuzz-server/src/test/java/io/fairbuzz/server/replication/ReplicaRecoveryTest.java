@@ -599,6 +599,30 @@ class ReplicaRecoveryTest {
         }
     }
 
+    @Test
+    void oldDiskOfASoleMemberIsRefusedAfterAStartFromAnotherOldDisk() throws IOException {
+        List<String> newMembers = List.of("a", "d");
+        group.changeMembers(List.of("a"));
+        group.readEntries("a");
+        group.killNodes("b", "c");
+        saveDiskCopy("a", "old");
+        group.startNode("d", newMembers);
+        group.changeMembers(newMembers);
+        group.killNodes("a");
+        group.replaceDirectory("later", "a");
+        group.startNode("a", newMembers);
+        group.commitEntry("ruling");
+        group.readEntries("a");
+        group.killNodes("a", "d");
+        group.replaceDirectory("a", "later");
+        group.startNode("a", newMembers);
+        group.killNodes("a");
+        group.replaceDirectory("a", "old");
+        group.expectFatalErrors("old copy");
+
+        assertThatThrownBy(() -> group.startNode("a", MEMBERS)).hasMessageContaining("old copy");
+    }
+
     /** Expected to fail: without its watermark, the replica equals one whose group has not grown. */
     @Test
     void oldDiskOfASoleMemberServesNoOldStateAfterAReboot() throws IOException {
