@@ -1,5 +1,7 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.NodeStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.ReplicaStatus;
@@ -248,11 +250,21 @@ final class StatusBuilder {
         if (leader == null || 2 * (members.size() - silentCount) <= memberCount) {
             risks.add(name + (leader == null ? " has no leader" : " has no majority") + detail);
             return "unavailable";
+        } else if (!assignment.isControlGroup() && isAwaitingLossMark(leaderReport)) {
+            risks.add(name + " was recovered, and serves only its stored rulings until the upgrade ends" + detail);
+            return "unavailable";
         } else if (!problems.isEmpty()) {
             risks.add(name + " is below full replication" + detail);
             return "degraded";
         }
         return assignment.move() == null ? "healthy" : "moving";
+    }
+
+    /** A leader that follows a history reset serves once it has marked the loss, which requires protocol version 4. */
+    private boolean isAwaitingLossMark(@Nullable ReplicaReport leaderReport) {
+        return map.protocolVersion < NodeProtocol.VERSION_4
+                && leaderReport != null
+                && ResetEpochs.getEpoch(leaderReport.term()) > 0;
     }
 
     private void countShard(ShardStatus status) {

@@ -33,6 +33,7 @@ final class PlannerFixture {
     List<EndpointLease> endpointLeases = List.of();
     final Map<String, List<String>> unreachableFollowerIds = new HashMap<>();
     Instant wallTime = Instant.now();
+    long term = 1;
     int logSyncMillis;
     int movedPlayerCount;
     MapPlanner planner;
@@ -158,7 +159,7 @@ final class PlannerFixture {
                                 assignment.shard(),
                                 nodeId.equals(leader),
                                 false,
-                                1,
+                                term,
                                 1,
                                 countSeats(assignment.shard()),
                                 moved ? assignment.move().version() : 0,
