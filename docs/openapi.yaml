@@ -1036,7 +1036,7 @@ components:
       properties:
         cluster_id: {type: string}
         protocol_version: {type: integer, description: The node protocol version that every member reads.}
-        questions_can_run: {type: boolean, description: False if a writable shard lacks a leader or a majority.}
+        questions_can_run: {type: boolean, description: False if a writable shard is unavailable.}
         cached: {type: boolean, description: True if no control leader confirmed the lists of nodes and replicas.}
         cache_age_ms: {type: [integer, "null"], format: int64, description: The time since the last confirmation.}
         map_version: {type: integer, format: int64}
@@ -1072,7 +1072,7 @@ components:
       properties:
         shard: {type: integer}
         state: {type: string, enum: [healthy, moving, degraded, unavailable, unknown],
-          description: "moving: a replica is being added or removed. degraded: one is absent or recovering. unavailable: no leader or no majority."}
+          description: "moving: a replica is being added or removed. degraded: one is absent or recovering. unavailable: no leader, no majority, or recovered during an upgrade that has not ended."}
         leader: {type: [string, "null"]}
         read_only: {type: boolean}
         player_count: {type: integer}

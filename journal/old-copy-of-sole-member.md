@@ -9,5 +9,5 @@
   need `recover` again, and would not cover a cluster that grew from one node. It was not built.
 - **Two survivors of five** did the same. A logged membership that is a minority of the map's now waits for the others after a restart, unless it has a leader.
   That costs a repeated `recover` if a survivor restarts before any replacement. Copies whose map already shows the smaller group are not covered.
-- **Also open.** The start of another old copy clears the watermark like a reboot, as the tester showed. No fix was tried, and it has no test of its own.
+- **A second old copy** passed the check, which has [its own entry](second-old-copy.md).
 - **Tests.** `ReplicaRecoveryTest.oldDiskOfASoleMember*`, of which the reboot is expected to fail, and `oldDisksOfAFormerQuorumServeNoOldStateAfterAReboot`.
