@@ -297,6 +297,7 @@ class ReplicaRecoveryTest {
     void overrideWithALostAndAnOldDiskAppliesNoUncommittedEntryAfterARestartAndAReboot() throws IOException {
         List<String> entries = recoverWithALostAndAnOldDisk(true, true);
 
+        assertThat(entries).startsWith("question");
         assertThatThrownBy(
                         () -> assertThat(entries).containsExactly("question"),
                         "the known issue is fixed; call the assertion directly")
@@ -453,6 +454,24 @@ class ReplicaRecoveryTest {
         assertThat(group.readEntries("c")).containsExactly("question", "ruling");
     }
 
+    @Test
+    void overrideWithoutACommitFileKeepsTheEntriesThatCheckpointsProve() throws IOException {
+        for (int index = 0; index < 2; index++) {
+            String leader = group.waitForLeader().getNodeId();
+            group.killNodes(leader);
+            group.commitEntry("ruling " + index);
+            group.startNode(leader, MEMBERS);
+            MEMBERS.forEach(group::readEntries);
+        }
+        group.killNodes("a", "b", "c");
+        Files.writeString(new ReplicaDirectory(group.getDirectory("c")).getCommitFile(), "damaged");
+        group.startNode("c", MEMBERS);
+
+        group.declareLost("c", "a", "b");
+
+        assertThat(group.readEntries("c")).startsWith("question");
+    }
+
     /** Expected to fail: a release before 0.4.0 has not recorded where the published entries end. */
     @Test
     void overrideWithoutACommitFileAppliesNoUncommittedEntry() throws IOException {
@@ -465,6 +484,7 @@ class ReplicaRecoveryTest {
         group.declareLost(survivor, listOtherMembers(survivor));
 
         List<String> entries = group.readEntries(survivor);
+        assertThat(entries).startsWith("question");
         assertThatThrownBy(
                         () -> assertThat(entries).containsExactly("question"),
                         "the known issue is fixed; call the assertion directly")
