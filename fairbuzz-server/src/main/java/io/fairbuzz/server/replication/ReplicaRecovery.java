@@ -234,12 +234,21 @@ final class ReplicaRecovery {
                 state.leader(),
                 stage,
                 recoveryFile.isWiped(state.lastLogPosition())
-                        || (stage == Stage.RECOVERED && stateMachine.hasLostHistory()),
+                        || (stateMachine.hasLostHistory() && hasAppliedEarlierEntries()),
                 recoveryFile.getResets(),
                 watermark.getIncarnations(),
                 commitTracker.getCommitIndex(),
                 reportedLedTerm,
                 tracksCommits);
+    }
+
+    /** A replica that was admitted with only empty logs has no entry from before its start to apply. */
+    private boolean hasAppliedEarlierEntries() {
+        return switch (stage) {
+            case COLLECTING -> false;
+            case CATCHING_UP -> readRule(RecoveryRule::getRequiredPosition).equals(LogPosition.EMPTY);
+            case RECOVERED -> true;
+        };
     }
 
     private void runRound() {

@@ -16,6 +16,7 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
     private final List<String> entries = new ArrayList<>();
     volatile long leaderTerm;
     volatile boolean loadedSnapshot;
+    volatile boolean historyLost;
 
     /** Simulates a defect of one replica. */
     volatile String ignoredEntry = "";
@@ -40,6 +41,11 @@ final class RecordingStateMachine implements ReplicatedStateMachine {
     @Override
     public synchronized CompletableFuture<Long> readStateDigest() {
         return CompletableFuture.completedFuture((long) entries.size());
+    }
+
+    @Override
+    public boolean hasLostHistory() {
+        return historyLost;
     }
 
     @Override

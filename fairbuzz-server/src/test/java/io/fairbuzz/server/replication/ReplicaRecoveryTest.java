@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.recovery.LogPosition;
+import io.fairbuzz.core.recovery.Stage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -697,6 +698,28 @@ class ReplicaRecoveryTest {
         group.startNodes(MEMBERS);
 
         assertThat(group.readEntries("a")).containsExactly("question");
+    }
+
+    @Test
+    void overrideResetsALostHistoryBeforeEmptyFoundersHaveCaughtUp() throws IOException {
+        group.killNodes("a", "b", "c");
+        group.interceptor = (_, _) -> new CompletableFuture<>();
+        List<String> founders = List.of("d", "e", "f");
+        for (String nodeId : founders) {
+            group.startNode(nodeId, founders);
+            group.getReplica(nodeId).stateMachine().historyLost = true;
+        }
+        for (String nodeId : founders) {
+            ReplicaRecovery recovery = ((RaftReplica) group.getReplica(nodeId).log()).getRecovery();
+            TestGroup.waitUntil(nodeId + " is admitted", () -> recovery.getStage() == Stage.CATCHING_UP);
+        }
+
+        group.recoverGroup(founders);
+
+        assertThat(group.getReplica("d").log().getStatus().term()).isGreaterThanOrEqualTo(ResetEpochs.LENGTH);
+        group.interceptor = null;
+        group.commitEntry("map");
+        assertThat(group.readEntries("f")).containsExactly("map");
     }
 
     @Test
