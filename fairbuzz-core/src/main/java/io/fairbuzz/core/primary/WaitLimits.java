@@ -50,12 +50,12 @@ final class WaitLimits {
         long now = clock.readClock();
         long remainingMicros = checkBudget(Math.max(startedAt, player.findLastGatewayFault()), now);
         if (reloadAllowanceMicros != Timeouts.NEVER) {
-            long elapsedMicros = roster.monitor.joinClock.getElapsedMicros(startedAt, now);
+            long elapsedMicros = roster.monitor.reloadClock.getElapsedMicros(startedAt, now);
             remainingMicros = Math.min(
                     remainingMicros,
                     Math.max(
                             cutoffMicros + reloadAllowanceMicros - elapsedMicros,
-                            player.presence.getRemainingMinWaitMicros(roster.monitor.joinClock, now)));
+                            player.presence.getRemainingMinWaitMicros(roster.monitor.reloadClock, now)));
         }
         if (remainingMicros > 0) {
             limitedPlayers.add(player);

@@ -56,7 +56,7 @@ public record AnswerTiming(
             // The earlier primary may have sent the prompt to a second connection first.
             wallMicros = Math.max(wallMicros, minAgeMicros);
             if (ReactionBounds.exceedsRoundTrip(reactionMicros, wallMicros)) {
-                wallMicros = maxAgeMicros;
+                wallMicros = resumed ? maxAgeMicros : computeRoomPromptAgeMicros(age, context.getLatestArrival());
             }
         }
         long minMicros = resumed ? Math.max(minRoundTripMicros, minAgeMicros) : minRoundTripMicros;
@@ -96,8 +96,12 @@ public record AnswerTiming(
     /** Counts from the room's first prompt, unless that would refuse the answer: a new session's timer may start at the commit. */
     private static long computeMaxAgeMicros(long reactionMicros, QuestionAge age, long arrivedAt) {
         long ageMicros = age.getMaxMicros(arrivedAt);
-        long promptAgeMicros = age.getMaxMicros(arrivedAt - age.promptDelays().getRoomDelayMicros());
+        long promptAgeMicros = computeRoomPromptAgeMicros(age, arrivedAt);
         return ReactionBounds.exceedsRoundTrip(reactionMicros, promptAgeMicros) ? ageMicros : promptAgeMicros;
+    }
+
+    private static long computeRoomPromptAgeMicros(QuestionAge age, long arrivedAt) {
+        return age.getMaxMicros(arrivedAt - age.promptDelays().getRoomDelayMicros());
     }
 
     /** The prompt may have been read on a faster connection, so the answer's own does not explain its whole round trip. */

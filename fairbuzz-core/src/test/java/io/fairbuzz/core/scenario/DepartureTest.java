@@ -47,10 +47,10 @@ class DepartureTest {
     @MethodSource("listDepartures")
     void silentPlayerLeavesAWinnerIfTheOthersDepart(Consumer<PlayerSession> departure) {
         missing.silent = true;
-        shard.advanceMillis(4000);
+        shard.advanceMillis(2000);
         departure.accept(other.session);
 
-        assertOtherWinsWithin(14_000);
+        assertOtherWinsWithin(16_000);
     }
 
     @Test

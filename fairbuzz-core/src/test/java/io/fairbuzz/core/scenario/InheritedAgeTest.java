@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.timing.AnswerContext;
 import io.fairbuzz.core.timing.AnswerTiming;
 import io.fairbuzz.core.timing.QuestionAge;
@@ -140,6 +141,21 @@ class InheritedAgeTest {
         shard.advanceMillis(50);
 
         assertThat(original.frames).contains("receipt 1200");
+    }
+
+    @Test
+    void durationOfASlowOpeningExcusesNoTimeAfterAFailover() {
+        shard.commitsHeld = true;
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(400);
+        shard.commitsHeld = false;
+        shard.advanceMillis(1000);
+        shard.failOver();
+        shard.advanceMillis(400);
+        original.sendAnswer(1700);
+        shard.advanceMillis(50);
+
+        assertThat(shard.getAnswer(1, "player").judged().refusal()).isEqualTo(RefusalReason.EXCEEDS_ROUND_TRIP);
     }
 
     /** Returns 4,300 ms after the opening, of which the new primary heard 3,000 ms late. */

@@ -177,6 +177,22 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
     }
 
+    /** The evidence of the stall ends when the gateways close its connections. */
+    @Test
+    void playerIsAwaitedDuringALongStallOfEveryReplica() {
+        shard.gatewaysAreReplicas = false;
+        shard.joinSpectators(shard.gatewayA, 1);
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayB, "neighbor");
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        neighbor.sendAnswer(400);
+        player.session.onClosed(false);
+        slower.silent = true;
+        neighbor.silent = true;
+        shard.advanceMillis(35_000);
+
+        expectFailure(() -> assertThat(shard.getJudgedRuling(1)).isNull());
+    }
+
     /** No connection remains that could show the outage. */
     @Test
     void lostPlayerIsAwaitedDuringAnOutageAfterTheLastDeparture() {

@@ -55,6 +55,36 @@ class ReloadTest {
     }
 
     @Test
+    void reloadIsAwaitedDuringAStallOfEveryConnection() {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayB, "neighbor");
+        shard.advanceMillis(5000);
+        page.session.onPageUnloaded();
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        neighbor.sendAnswer(300);
+        shard.advanceMillis(100);
+        other.silent = true;
+        neighbor.silent = true;
+        shard.advanceMillis(6000);
+
+        assertThat(shard.getJudgedRuling(1)).isNull();
+    }
+
+    /** Expected to fail: protocol version 3 cannot report an unload. */
+    @Test
+    void reloadIsAwaitedForOneJoinDuringTheUpgrade() {
+        shard.protocolVersion = 3;
+        page.session.onPageUnloaded();
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(4200);
+
+        KnownTimingIssuesTest.expectFailure(() -> assertThat(other.ruling).isNull());
+    }
+
+    @Test
     void closeDoesNotShortenTheWaitForALostPlayer() {
         shard.openQuestion(1, 600);
         page.session.onClosed(false);
