@@ -16,8 +16,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ClusterCommandsIT extends ClusterFixture {
     @Test
     void aRulingSurvivesTheReplacementOfAFounderAndARestartOnOtherPorts() throws Exception {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class LoadCommandIT {
     @TempDir
     Path directory;
@@ -36,7 +37,6 @@ class LoadCommandIT {
     }
 
     @Test
-    @Tag("slow")
     void hostOpensInBatchesAndPollsEveryRuling() throws IOException {
         writeWorkload(5, 120);
         Path file = directory.resolve("workload.json");
@@ -58,7 +58,6 @@ class LoadCommandIT {
     }
 
     @Test
-    @Tag("slow")
     void separatelyStartedWorkersShareOneRoom() throws IOException, InterruptedException {
         writeWorkload(1, 3200);
         try (LocalCluster cluster = LocalCluster.start(LocalClusterOptions.of(directory.resolve("nodes"), 3))) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * fixture of a published release: a change of the format must migrate it. tools/stored-fixture/create.mjs writes a new one.
  */
 @Timeout(120)
+@Tag("slow")
 class StoredFormatIT {
     @TempDir
     Path directory;
@@ -39,7 +40,6 @@ class StoredFormatIT {
     }
 
     @Test
-    @Tag("slow")
     void formatOneServesTheSameBytesAndResumesItsOpenQuestion() throws Exception {
         StoredFixture fixture = new StoredFixture("stored-format-1");
         fixture.extractCluster(directory);
@@ -77,7 +77,6 @@ class StoredFormatIT {
     }
 
     @Test
-    @Tag("slow")
     void formatThreeKeepsMediaAndTheAllowlistOfAnOpenQuestion() throws Exception {
         StoredFixture fixture = new StoredFixture("release-0.3.0");
         fixture.extractCluster(directory);
