@@ -1,16 +1,18 @@
-import { deleteLastQuestion, loadLastQuestion, saveLastQuestion } from './seat-store.js';
+import { loadCheckpoint, replaceCheckpoint } from './seat-store.js';
 import { hashSessionId } from './session-hash.js';
 /** @import { Prompt } from './messages.js' */
+/** @import { RoundSnapshot } from './round.js' */
 
 /**
- * Stores the last question that a session has received, which the server cannot know if its connection has failed.
+ * Stores the last question that a session has received, and when. The server cannot know either after a link failure.
  * A browser that crashes loses its latest writes, so the checkpoint exists only while the session is inactive: stopped,
  * hidden, unloaded or followed by another.
  */
 export class PromptCheckpoint {
   #sessionHash;
   #hasLaterStart;
-  #lastQuestion = 0;
+  /** @type {RoundSnapshot} */
+  #lastRound = { question: 0 };
   #isUnloaded = false;
   #abortController = new AbortController();
 
@@ -31,11 +33,11 @@ export class PromptCheckpoint {
   }
 
   /**
-   * Must be called before the page gets the prompt.
-   * @param {number} question
+   * Must be called before the page gets the prompt, and again when the origin changes.
+   * @param {RoundSnapshot} snapshot
    */
-  recordPrompt(question) {
-    this.#lastQuestion = question;
+  recordRound({ question, originEpochMs, resumedMs }) {
+    this.#lastRound = { question, originEpochMs, resumedMs };
     this.#updateStorage();
   }
 
@@ -47,20 +49,20 @@ export class PromptCheckpoint {
   #updateStorage() {
     const isInactive =
       this.#abortController.signal.aborted || this.#isUnloaded || document.hidden || this.#hasLaterStart();
-    const question = isInactive ? this.#lastQuestion : undefined;
-    // Each write is a storage event in the other tabs.
-    if (question === loadLastQuestion(this.#sessionHash)) return;
-    // Full storage would keep the old value.
-    deleteLastQuestion(this.#sessionHash);
-    if (question !== undefined) saveLastQuestion(this.#sessionHash, question);
+    replaceCheckpoint(this.#sessionHash, isInactive ? this.#lastRound : undefined);
   }
 }
 
 /**
- * Returns whether this browser's checkpoints show that no earlier session has received `prompt`.
+ * Returns the checkpoints of the earlier sessions that have received `prompt`, earliest origin first, or `undefined`
+ * unless this browser has a checkpoint of every earlier session.
  * @param {Prompt} prompt
  */
-export function isFirstDelivery({ question, earlier_sessions: sessionHashes, min_elapsed_us: minElapsedUs }) {
-  if (!sessionHashes || minElapsedUs) return false;
-  return sessionHashes.every((sessionHash) => (loadLastQuestion(sessionHash) ?? Infinity) < question);
+export function listEarlierDeliveries({ question, earlier_sessions: sessionHashes }) {
+  const checkpoints = (sessionHashes ?? []).flatMap((sessionHash) => loadCheckpoint(sessionHash) ?? []);
+  if (checkpoints.length !== sessionHashes?.length || checkpoints.some((other) => other.question > question))
+    return undefined;
+  return checkpoints
+    .filter((checkpoint) => checkpoint.question === question)
+    .sort((left, right) => Number(left.originEpochMs) - Number(right.originEpochMs));
 }

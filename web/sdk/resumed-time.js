@@ -4,7 +4,7 @@ import { CLOCK_RESOLUTION_MS, getBackwardStepMs, MAX_WALL_CLOCK_CORRECTION_MS, S
 
 /**
  * @typedef {object} PromptDelivery
- * @property {boolean} isFirst Whether it is known that no earlier session has received the prompt, despite `elapsed_us`.
+ * @property {RoundSnapshot[] | undefined} earlierDeliveries Those to earlier sessions, earliest first, if all are known.
  * @property {Stopwatch} joinStopwatch Counts from the connection's join, so it bounds the age of the prompt's times.
  */
 
@@ -15,12 +15,15 @@ import { CLOCK_RESOLUTION_MS, getBackwardStepMs, MAX_WALL_CLOCK_CORRECTION_MS, S
  * unless the server's bounds prove a step of the wall clock, or the clock's rounding explains the difference.
  * @param {Prompt} prompt
  * @param {PromptDelivery} delivery
- * @param {RoundSnapshot | undefined} previous What an earlier session saved for this question.
+ * @param {RoundSnapshot | undefined} saved What an earlier session saved for this question.
  * @param {number} displayedAtMs
  */
-export function computeResumedMs(prompt, delivery, previous, displayedAtMs) {
+export function computeResumedMs(prompt, delivery, saved, displayedAtMs) {
   const serverMs = (prompt.elapsed_us ?? 0) / 1000;
-  if (previous?.originEpochMs === undefined) return delivery.isFirst ? 0 : serverMs;
+  // A session saves no round once it is replaced, or if it ends before the display.
+  const previous = saved?.originEpochMs === undefined ? delivery.earlierDeliveries?.[0] : saved;
+  const isFirst = delivery.earlierDeliveries?.length === 0 && !prompt.min_elapsed_us;
+  if (previous?.originEpochMs === undefined) return isFirst ? 0 : serverMs;
   const wallClockMs = new Stopwatch(displayedAtMs).getOriginEpochMs() - previous.originEpochMs;
   const localMs = wallClockMs + Math.min(Math.max(0, serverMs - wallClockMs), getBackwardStepMs());
 
@@ -30,7 +33,7 @@ export function computeResumedMs(prompt, delivery, previous, displayedAtMs) {
     (prompt.max_elapsed_us ?? Infinity) / 1000 + roundTripMs,
     serverMs + MAX_WALL_CLOCK_CORRECTION_MS,
   );
-  const isClockStep = localMs < Math.max(0, minMs - CLOCK_RESOLUTION_MS) || localMs > maxMs;
+  const isClockStep = localMs < minMs - CLOCK_RESOLUTION_MS || localMs > maxMs;
   // `min_elapsed_us` omits a round trip, and counts from a later display if the report of the first was lost.
   const reportedMs = minMs > 0 ? minMs + roundTripMs + (previous.resumedMs ?? 0) : Infinity;
   const elapsedMs = Math.max(minMs, isClockStep ? Math.min(serverMs, reportedMs) : localMs);

@@ -182,6 +182,16 @@ export class Round {
   }
 
   /**
+   * Returns the snapshot that a display at the prompt's arrival would give.
+   * @returns {RoundSnapshot}
+   */
+  createArrivalSnapshot() {
+    const resumedMs = this.#getInitialElapsedMs(this.#receivedAtMs);
+    const originEpochMs = new Stopwatch(this.#receivedAtMs - resumedMs).getOriginEpochMs();
+    return { question: this.question, originEpochMs, resumedMs };
+  }
+
+  /**
    * @param {number} inputAtMs
    * @param {(reactionUs: number) => boolean} submit
    * @returns {Press | undefined}

@@ -5,7 +5,7 @@ const KEY_PREFIX = 'fairbuzz:seat:v1:';
 const CHECKPOINT_KEY_PREFIX = `${KEY_PREFIX}checkpoint:`;
 const RETENTION_MS = 24 * 60 * 60 * 1000;
 
-/** @typedef {{savedAtEpochMs: number, sessionId?: string, round?: RoundSnapshot, lastQuestion?: number}} SeatRecord */
+/** @typedef {{savedAtEpochMs: number, sessionId?: string, round?: RoundSnapshot, checkpoint?: RoundSnapshot}} SeatRecord */
 
 /**
  * Shares a seat's newest session ID and current round between reloads and tabs, through `localStorage`. Only the
@@ -88,21 +88,22 @@ export function recordSessionStart(token, sessionId) {
 }
 
 /** @param {string} sessionHash */
-export function loadLastQuestion(sessionHash) {
-  return readRecord(CHECKPOINT_KEY_PREFIX + sessionHash)?.lastQuestion;
+export function loadCheckpoint(sessionHash) {
+  return readRecord(CHECKPOINT_KEY_PREFIX + sessionHash)?.checkpoint;
 }
 
 /**
+ * Replaces a session's checkpoint with one write, because another tab may read between two.
  * @param {string} sessionHash
- * @param {number} lastQuestion
+ * @param {RoundSnapshot | undefined} checkpoint `undefined` deletes it.
  */
-export function saveLastQuestion(sessionHash, lastQuestion) {
-  writeRecord(CHECKPOINT_KEY_PREFIX + sessionHash, { lastQuestion });
-}
-
-/** @param {string} sessionHash */
-export function deleteLastQuestion(sessionHash) {
-  accessStorage((storage) => storage.removeItem(CHECKPOINT_KEY_PREFIX + sessionHash));
+export function replaceCheckpoint(sessionHash, checkpoint) {
+  const key = CHECKPOINT_KEY_PREFIX + sessionHash;
+  const isStored = () => JSON.stringify(loadCheckpoint(sessionHash)) === JSON.stringify(checkpoint);
+  // Each write is a storage event in the other tabs.
+  if (checkpoint && !isStored()) writeRecord(key, { checkpoint });
+  // Full storage keeps the old value.
+  if (!isStored()) accessStorage((storage) => storage.removeItem(key));
 }
 
 /** @param {string} token */

@@ -1,7 +1,7 @@
 import { ConnectionPool } from './connection-pool.js';
 import { MediaPresenter } from './media-presenter.js';
 import { Outbox } from './outbox.js';
-import { isFirstDelivery, PromptCheckpoint } from './prompt-checkpoint.js';
+import { listEarlierDeliveries, PromptCheckpoint } from './prompt-checkpoint.js';
 import { Round } from './round.js';
 import { updateSummary } from './round-summary.js';
 import { isSpectatorToken, mayHaveSeat, recordSessionStart, SeatStore } from './seat-store.js';
@@ -207,14 +207,13 @@ export class Session {
       return;
     }
     this.round?.close();
-    this.#checkpoint?.recordPrompt(question);
-    const delivery = { isFirst: isFirstDelivery(prompt), joinStopwatch };
+    const delivery = { earlierDeliveries: listEarlierDeliveries(prompt), joinStopwatch };
     const round = new Round(prompt, delivery, this.#store?.loadRound(), {
       onDisplay: () => {
         this.#pool.send({ type: 'displayed', question });
-        this.#store?.saveRound(round.createSnapshot());
+        this.#saveOrigin(round);
       },
-      onClockStep: () => this.#store?.saveRound(round.createSnapshot()),
+      onClockStep: () => this.#saveOrigin(round),
       onSubmit: (submission) => {
         if (submission.type === 'answer') this.#outbox.add(submission);
         else this.#pool.send({ type: 'pass', question });
@@ -224,10 +223,18 @@ export class Session {
       },
     });
     this.round = round;
+    this.#checkpoint?.recordRound(round.createArrivalSnapshot());
     this.summary = updateSummary(this.summary, prompt);
     const mediaDisplay = this.#media.presentMedia(prompt);
     this.#emitEvent('prompt', prompt);
     round.start(mediaDisplay);
+  }
+
+  /** @param {Round} round Must have been displayed. */
+  #saveOrigin(round) {
+    const snapshot = round.createSnapshot();
+    this.#store?.saveRound(snapshot);
+    this.#checkpoint?.recordRound(snapshot);
   }
 
   /**

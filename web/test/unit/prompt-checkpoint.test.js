@@ -40,6 +40,10 @@ const STEPS = {
   },
   'gets question 1': (_, { socket }) => socket.deliverPrompt({ question: 1 }),
   'gets question 2': (_, { socket }) => socket.deliverPrompt({ question: 2 }),
+  'resumes question 2 at 500 ms': (_, { socket }) => socket.deliverPrompt({ question: 2, elapsed_us: 500_000 }),
+  'displays it': (browser) => browser.renderFrame(),
+  'waits 700 ms': (browser) => browser.advanceTime(700),
+  'has a clock 1 ms ahead': (browser) => browser.wallClockOffsetMs--,
   'fills the storage': (browser) =>
     Object.defineProperty(browser.storage, 'setItem', { value: () => assert.fail('QuotaExceededError') }),
   'loses later writes': (browser) =>
@@ -51,8 +55,14 @@ for (const { steps, expectedUs } of [
   { steps: ['closes'], expectedUs: 0 },
   { steps: ['is hidden', 'gets question 1'], expectedUs: 0 },
   { steps: ['gets question 1', 'sees a second tab'], expectedUs: 0 },
-  { steps: ['gets question 2', 'unloads'], expectedUs: ELAPSED_US },
-  { steps: ['sees a second tab', 'gets question 2'], expectedUs: ELAPSED_US },
+  { steps: ['gets question 2', 'unloads', 'waits 700 ms'], expectedUs: 700_000 },
+  { steps: ['sees a second tab', 'gets question 2', 'waits 700 ms'], expectedUs: 700_000 },
+  {
+    steps: ['sees a second tab', 'gets question 2', 'waits 700 ms', 'displays it', 'waits 700 ms'],
+    expectedUs: 700_000,
+  },
+  { steps: ['sees a second tab', 'resumes question 2 at 500 ms', 'waits 700 ms'], expectedUs: 1_200_000 },
+  { steps: ['sees a second tab', 'gets question 2', 'has a clock 1 ms ahead'], expectedUs: 0 },
   { steps: ['is hidden', 'fills the storage', 'gets question 2'], expectedUs: ELAPSED_US },
   { steps: ['loses later writes', 'gets question 2'], expectedUs: ELAPSED_US },
   { steps: ['unloads', 'is restored', 'loses later writes', 'gets question 2'], expectedUs: ELAPSED_US },
@@ -78,6 +88,35 @@ for (const [condition, createPrompt] of Object.entries({
   });
 }
 
+test("a checkpoint's time does not apply if another device may have displayed the prompt earlier", (context) => {
+  const browser = new FakeBrowser(context);
+  const session = browser.joinPlayer({ token: TOKEN });
+  session.socket.deliverPrompt();
+  session.player.close();
+  const prompt = { earlier_sessions: [getSessionHash(session), computeHash('other')] };
+  assert.equal(measureResumedUs(browser, prompt), ELAPSED_US);
+});
+
+test('a third tab continues from the earliest checkpoint', (context) => {
+  const browser = new FakeBrowser(context);
+  const sessions = [browser.joinPlayer({ token: TOKEN }), browser.joinPlayer({ token: TOKEN })];
+  for (const { socket, player } of sessions) {
+    socket.deliverPrompt();
+    player.close();
+    browser.advanceTime(300);
+  }
+  assert.equal(measureResumedUs(browser, { earlier_sessions: sessions.map(getSessionHash).reverse() }), 600_000);
+});
+
+test('another tab finds a checkpoint at every moment of its update', (context) => {
+  const browser = new FakeBrowser(context);
+  const session = browser.joinPlayer({ token: TOKEN });
+  STEPS['sees a second tab'](browser, session);
+  const removeItem = context.mock.method(Object.getPrototypeOf(browser.storage), 'removeItem');
+  session.socket.deliverPrompt();
+  assert.equal(removeItem.mock.callCount(), 0);
+});
+
 test('hashSessionId equals the prefix of SHA-256 for every supported length', () => {
   for (let length = 0; length <= 55; length++) {
     const sessionId = '1z141z3-'.repeat(7).slice(0, length);
@@ -85,7 +124,7 @@ test('hashSessionId equals the prefix of SHA-256 for every supported length', ()
   }
 });
 
-test('a tab continues from a display in the tab that it has just replaced', { todo: 'a known issue' }, (context) => {
+test('a tab continues from a display in the tab that it has just replaced', (context) => {
   const browser = new FakeBrowser(context);
   const oldTab = browser.joinPlayer({ token: TOKEN });
   const { player, socket, events } = browser.joinPlayer({ token: TOKEN });
