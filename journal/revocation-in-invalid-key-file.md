@@ -11,6 +11,6 @@
 - **Follow-up:** a model tester of this fix found that a file cut off inside a last `api_keys` list revoked every key. A list that
   does not end in the text now revokes nothing.
 - **Comments:** a key in a comment or an unknown field, which both make the file invalid, was still found in the text. A key now
-  counts only as a whole value in its list, outside comments. If the list's name is absent, it may be misspelled, and any field counts.
+  counts only as a whole value in its list, outside comments. [The current rule](semicolon-revokes-api-key.md) also covers typos.
 - **Test:** `ClientSecurityTest`, the tests of invalid files.
 - **Cost:** The files are read every second instead of every 2 s.

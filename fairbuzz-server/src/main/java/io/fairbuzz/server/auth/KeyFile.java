@@ -35,8 +35,10 @@ public record KeyFile(
         List<String> signingKeys,
         String stampKey,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean publishStampKey) {
+    static final int MIN_KEY_LENGTH = 32;
+
     private static final int FORMAT_VERSION = 1;
-    private static final Pattern KEY_PATTERN = Pattern.compile("[!-~]{32,512}");
+    private static final Pattern KEY_PATTERN = Pattern.compile("[!-~]{" + MIN_KEY_LENGTH + ",512}");
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public KeyFile {

@@ -1,6 +1,10 @@
 package io.fairbuzz.server.auth;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.fairbuzz.protocol.host.HostJson;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,21 +16,27 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Finds the API keys that an invalid edit of the key file revokes. A previous key stays in force only if it is still a whole
- * value of its field, outside comments. So text that may be either a typo or a removal counts as a removal.
+ * Finds the API keys that an invalid edit of the key file revokes. A previous key stays in force exactly if it is a whole
+ * value, outside comments, between the name of its list and that list's last {@code ]}. Other punctuation does not matter.
  */
 final class KeyRevocations {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:u(\\p{XDigit}{4})|([\"\\\\/]))");
     private static final String WORD = "[!-~&&[^\"',;:\\[\\]{}]]++";
-    private static final String COMMENT = "(?://|#|;|--).*|/\\*(?s:.*?)(?:\\*/|\\z)";
 
-    /** A list's end, a comment, or a string or word whose quotes may be missing, with the {@code assignment} that may make it a field's name. */
-    private static final Pattern TOKEN = Pattern.compile(
-            "]|%1$s|(?<value>\"[^\"\\n]*+\"(?!%2$s)|[\"']?%2$s[\"']?)(?<assignment>\\s*+(?::|[;=,]?\\s*+\\[))?"
-                    .formatted(COMMENT, WORD));
+    /** A string, or a word with missing or stray quotes. */
+    private static final String VALUE =
+            "\"[^\"\\n]*+\"(?!%1$s)|[\"']?%1$s(?:(?<=[a-z_])[\"']\\b%1$s)?[\"']?".formatted(WORD);
+
+    private static final Pattern TOKEN = compileTokenPattern("(?m:^)\\h*+;");
+    private static final Pattern TOKEN_WITH_INLINE_SEMICOLON_COMMENTS = compileTokenPattern(";");
+    private static final Pattern PUNCTUATION = Pattern.compile("[\\s\"',.;:=()\\[\\]{}]");
+
+    /** What follows the name of any field. */
+    private static final Pattern ASSIGNMENT = Pattern.compile("(?<=[\"'])[\"']?\\s*+:|\\s*+:\\s*+\\[");
 
     /** What a template renders for an unset variable. Nobody chose to delete a key. */
     private static final Pattern BLANK_API_KEYS = Pattern.compile("\"api_keys\"\\s*:\\s*\\[(?:\\s*\"\"\\s*,?)++\\s*]");
@@ -45,15 +55,9 @@ final class KeyRevocations {
             return Optional.empty();
         }
         Map<String, Set<String>> keysByField = findKeysByField(keys, text);
-        Set<String> writableKeys = new HashSet<>();
-        keysByField.forEach((field, fieldKeys) -> {
-            // The field is required, so its absence is a misspelling.
-            if (keysByField.containsKey("api_keys") ? field.equals("api_keys") : !field.contains("read_only")) {
-                writableKeys.addAll(fieldKeys);
-            }
-        });
+        Set<String> writableKeys = selectKeys(keysByField, "api_keys");
         Set<String> readableKeys = new HashSet<>(writableKeys);
-        readableKeys.addAll(keysByField.getOrDefault("read_only_api_keys", Set.of()));
+        readableKeys.addAll(selectKeys(keysByField, "read_only_api_keys"));
         Map<String, String> deletedKeys = new LinkedHashMap<>();
         keys.getApiKeysByPosition().forEach((position, key) -> {
             String field = position.substring(0, position.indexOf('['));
@@ -84,18 +88,85 @@ final class KeyRevocations {
         }
         Map<String, Set<String>> keysByField = new HashMap<>();
         Set<String> fieldKeys = new HashSet<>();
-        for (Matcher token = TOKEN.matcher(maskedText); token.find(); ) {
-            String value = Objects.toString(token.group("value"), "").replaceAll("[\"'\\s]", "");
+        // The keys that follow a "]" of the field. They belong to it only if another "]" follows.
+        Set<String> pendingKeys = null;
+        boolean hasList = false;
+        for (Matcher token = selectTokenPattern(maskedText).matcher(maskedText); token.find(); ) {
+            String value = PUNCTUATION
+                    .matcher(Objects.toString(token.group("value"), ""))
+                    .replaceAll("");
             String key = keysByPlaceholder.get(value);
             if (key != null) {
-                fieldKeys.add(key);
-            } else if (token.group("assignment") != null) {
+                Objects.requireNonNullElse(pendingKeys, fieldKeys).add(key);
+            } else if (isFieldName(value, maskedText, token.end())) {
                 fieldKeys = keysByField.computeIfAbsent(value, _ -> new HashSet<>());
+                pendingKeys = null;
+                hasList = false;
+            } else if (token.group().equals("[")) {
+                // A second list has no name.
+                fieldKeys = hasList && pendingKeys != null ? new HashSet<>() : fieldKeys;
+                pendingKeys = null;
+                hasList = true;
             } else if (token.group().equals("]")) {
-                fieldKeys = new HashSet<>();
+                fieldKeys.addAll(Objects.requireNonNullElse(pendingKeys, Set.of()));
+                pendingKeys = new HashSet<>();
             }
         }
         return keysByField;
+    }
+
+    /** {@code end} is the index in {@code text} after the token of {@code value}. */
+    private static boolean isFieldName(String value, String text, int end) {
+        boolean isAssigned = ASSIGNMENT
+                .matcher(text)
+                .region(end, text.length())
+                .useTransparentBounds(true)
+                .lookingAt();
+        return value.equals("api_keys")
+                || value.equals("read_only_api_keys")
+                || (isAssigned && !value.isEmpty() && value.length() < KeyFile.MIN_KEY_LENGTH);
+    }
+
+    /** Returns the keys of {@code field}, or of its misspellings if it is absent. */
+    private static Set<String> selectKeys(Map<String, Set<String>> keysByField, String field) {
+        return keysByField.entrySet().stream()
+                .filter(entry -> keysByField.containsKey(field)
+                        ? entry.getKey().equals(field)
+                        : isMisspelling(entry.getKey(), field))
+                .flatMap(entry -> entry.getValue().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Allows two added or missing letters, in any order and case. A prefix such as {@code _} disables a field instead. */
+    private static boolean isMisspelling(String name, String field) {
+        int[] letterCounts = new int[Character.MAX_RADIX];
+        name.replaceAll("[^A-Za-z]", "")
+                .chars()
+                .forEach(letter -> letterCounts[Character.digit(letter, Character.MAX_RADIX)]++);
+        field.replace("_", "").chars().forEach(letter -> letterCounts[Character.digit(letter, Character.MAX_RADIX)]--);
+        return Arrays.stream(letterCounts).map(Math::abs).sum() <= 2 && !name.matches(".*[^A-Za-z]" + field);
+    }
+
+    /** A semicolon within a line starts a comment only if {@code text} is then JSON, apart from comments and extra commas. */
+    private static Pattern selectTokenPattern(String text) {
+        String uncommentedText = TOKEN_WITH_INLINE_SEMICOLON_COMMENTS
+                .matcher(text)
+                .replaceAll(token -> token.group("comment") == null ? "$0" : "");
+        try {
+            HostJson.MAPPER
+                    .reader()
+                    .withFeatures(JsonReadFeature.ALLOW_TRAILING_COMMA, JsonReadFeature.ALLOW_MISSING_VALUES)
+                    .readTree(uncommentedText);
+            return TOKEN_WITH_INLINE_SEMICOLON_COMMENTS;
+        } catch (JsonProcessingException e) {
+            return TOKEN;
+        }
+    }
+
+    /** A token is a bracket, a {@code comment} or a {@code value}. {@code commentStart} starts one more kind of line comment. */
+    private static Pattern compileTokenPattern(String commentStart) {
+        return Pattern.compile("[\\[\\]]|(?<comment>(?://|#|--|%s).*|/\\*(?s:.*?)(?:\\*/|\\z))|(?<value>%s)"
+                .formatted(commentStart, VALUE));
     }
 
     /** A JSON parser would stop at the error. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.signing.Certificate;
 import io.fairbuzz.protocol.signing.PublicSigningKey;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -271,6 +273,17 @@ class ClientSecurityTest {
                 "'api_keys' ; ['KEPT']",
                 "'api_keys': ['KEPT': 'new']",
                 "'api_keys': [KEPT']",
+                "'api_keys': ['NEW'; 'NEW'; 'KEPT']",
+                "'api_keys': ['NEW': 'KEPT']",
+                "'api_keys': ['NEW', ['KEPT']",
+                "'api_keys': ['NEW'], 'KEPT'], 'OLD'",
+                "'api_keys': [${NEW_KEY:-}, 'KEPT']",
+                "'api_keys': ['NEW', added at 12:30\n'KEPT']",
+                "'api_keys': ['KEPT'] ; , 'OLD']\n",
+                "'api_keys': ['KEPT'] (was ['OLD', 'KEPT'])",
+                "'api_keys': ['KEPT'], ['OLD']",
+                "'api_keys': ['KEPT', 'old': 'OLD']",
+                "'api_keys': ['KEPT', old_api_keys: ['OLD']",
                 "'api_key': ['KEPT']"
             })
     void revokesAnApiKeyThatIsCommentedOut(String fields) throws IOException {
@@ -281,6 +294,7 @@ class ClientSecurityTest {
                     .formatted(content, keys.tokenKeys().getFirst(), keys.stampKey())
                     .replace('\'', '"')
                     .replace("OLD", oldKey)
+                    .replace("NEW\"", "n".repeat(32) + '"')
                     .replace("KEPT", keptKey));
         }
         assertThat(security.hasReloadFailure()).isTrue();
@@ -305,6 +319,41 @@ class ClientSecurityTest {
                     .as(invalidText)
                     .contains(Map.of());
         }
+    }
+
+    /** Deletes or replaces each character outside the keys, or inserts one before it. A semicolon that precedes a line's text is a comment. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", ";", ":", ",", "[", "]", "{", "}", "\"", "'", ".", "(", "="})
+    void singleTypoRevokesNoKey(String typo) {
+        KeyFile previous = new KeyFile(
+                1,
+                List.of("A".repeat(32), "B".repeat(32), "C".repeat(32)),
+                List.of("D".repeat(32), "E".repeat(32)),
+                List.of("T".repeat(32)),
+                List.of(),
+                "S".repeat(32),
+                null);
+        JsonNode json = HostJson.MAPPER.valueToTree(previous);
+        List<String> revokingTexts = new ArrayList<>();
+        for (String text : List.of(
+                json.toString(), json.toPrettyString(), json.toString().replaceAll("([{\\[,])|(?=])", "$1\n"))) {
+            for (int index = 1; index < text.length(); index++) {
+                String start = text.substring(0, index) + typo;
+                for (String edited : List.of(start + text.substring(index), start + text.substring(index + 1))) {
+                    boolean startsComment = start.matches("(?s).*\\n *;")
+                            || (typo.equals(";")
+                                    && edited.lines().count() < text.lines().count());
+                    if (!startsComment
+                            && previous.getApiKeysByPosition().values().stream().allMatch(edited::contains)
+                            && !KeyRevocations.findDeletedKeys(previous, edited)
+                                    .orElseThrow()
+                                    .isEmpty()) {
+                        revokingTexts.add(edited.replaceAll("([A-Z])+", "$1").replace("\n", "\\n"));
+                    }
+                }
+            }
+        }
+        assertThat(revokingTexts).isEmpty();
     }
 
     @Test
