@@ -1,4 +1,4 @@
-import { listBannedIds } from './reviews.js';
+import { createReview, listBannedIds } from './reviews.js';
 /** @import { HostClient } from '@fairbuzz/host-client' */
 
 /**
@@ -21,4 +21,26 @@ export async function selectQualifiers(host, roomId, question, count) {
     if (correct !== false && !omittedIds.has(player_id)) qualifierIds.push(player_id);
   }
   return qualifierIds;
+}
+
+/**
+ * Returns a review for each qualifier who is flagged, or past the cutoff, where only a winner's flags are complete.
+ * `listReviews` covers the winner.
+ * @param {HostClient} host
+ * @param {string} roomId
+ * @param {number} question
+ * @param {string[]} qualifierIds
+ */
+export async function listRunnerUpReviews(host, roomId, question, qualifierIds) {
+  const { winner } = await host.getOutcome(roomId, question);
+  const remainingIds = new Set(qualifierIds.filter((playerId) => playerId !== winner));
+  const reviews = [];
+  for await (const { player_id, status, evidence } of host.listAnswers(roomId, question)) {
+    if (remainingIds.size === 0) break;
+    if (!remainingIds.delete(player_id)) continue;
+    const concerns = [...evidence.flags, ...(status === 'unranked' ? ['unranked'] : [])];
+    if (concerns.length > 0)
+      reviews.push(createReview({ room_id: roomId, question, player_id, concerns: ['runner_up', ...concerns] }));
+  }
+  return reviews;
 }

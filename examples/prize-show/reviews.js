@@ -4,7 +4,7 @@ import { join } from 'node:path';
 /** @import { HostClient, Outcome } from '@fairbuzz/host-client' */
 
 /**
- * A win that a person must check. `review_id` hashes the other fields, so a new concern needs a new decision.
+ * A win or a qualification that a person must check. `review_id` hashes the other fields, so a new concern needs a new decision.
  * @typedef {{review_id: string, room_id: string, question: number, player_id: string, concerns: string[]}} Review
  */
 
@@ -24,11 +24,18 @@ export async function listReviews(host, roomId) {
     const concerns = listConcerns(outcome, bannedIds.has(outcome.winner));
     if (body?.allowed_players)
       concerns.push(...listQualificationConcerns(outcomes.slice(0, -1), outcome.winner, body.allowed_players));
-    const subject = { room_id: roomId, question, player_id: outcome.winner, concerns };
-    const reviewId = createHash('sha256').update(JSON.stringify(subject)).digest('hex').slice(0, 16);
-    if (concerns.length > 0) reviews.push({ review_id: reviewId, ...subject });
+    if (concerns.length > 0)
+      reviews.push(createReview({ room_id: roomId, question, player_id: outcome.winner, concerns }));
   }
   return reviews;
+}
+
+/**
+ * @param {Omit<Review, 'review_id'>} subject
+ * @returns {Review}
+ */
+export function createReview(subject) {
+  return { review_id: createHash('sha256').update(JSON.stringify(subject)).digest('hex').slice(0, 16), ...subject };
 }
 
 /**

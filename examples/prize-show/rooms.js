@@ -1,11 +1,11 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
-import { selectQualifiers } from './knock-out.js';
+import { listRunnerUpReviews, selectQualifiers } from './knock-out.js';
 import { ignoreErrorCode, settleHeldPayouts } from './payouts.js';
 import { listReviews } from './reviews.js';
 /** @import { HostClient, QuestionBody } from '@fairbuzz/host-client' */
 /** @import { Ledger } from './ledger.js' */
-/** @import { ReviewQueue } from './reviews.js' */
+/** @import { Review, ReviewQueue } from './reviews.js' */
 
 const POLL_INTERVAL_MS = 1000;
 /** One player whose download fails must not stop the show. */
@@ -109,7 +109,7 @@ async function closeAfterReview(host, roomId, lateAnswerWaitMs, reviewQueue) {
       closeAtMs = performance.now() + lateAnswerWaitMs;
     }
     const isWaitOver = performance.now() >= closeAtMs;
-    const isApproved = await applyDecisions(host, roomId, reviewQueue);
+    const isApproved = await applyDecisions(host, roomId, reviewQueue, await listReviews(host, roomId));
     if (!isWaitOver || !isApproved) return false;
     return (await host.closeRoom(roomId).then(() => true, ignoreErrorCode('question_open'))) ?? false;
   });
@@ -186,9 +186,27 @@ export async function playQuestions(host, roomId, plans, ledger, reviewQueue) {
       ledger.commitTransaction({ banId, paidRoomIds: [], payouts: [] });
     }
     if (qualifier_count === undefined) continue;
-    // A rejected winner must not take a finalist's slot.
-    await waitUntil(() => applyDecisions(host, roomId, reviewQueue, question));
-    qualifierIds = (await selectQualifiers(host, roomId, question, qualifier_count)) ?? qualifierIds;
+    qualifierIds = (await waitForQualifiers(host, roomId, question, qualifier_count, reviewQueue)) ?? qualifierIds;
+  }
+}
+
+/**
+ * Returns the result of `selectQualifiers` once it needs no review, so that no rejected player takes a finalist's slot.
+ * @param {HostClient} host
+ * @param {string} roomId
+ * @param {number} question
+ * @param {number} count
+ * @param {ReviewQueue} reviewQueue
+ */
+async function waitForQualifiers(host, roomId, question, count, reviewQueue) {
+  for (;;) {
+    const reviews = (await listReviews(host, roomId)).filter((review) => review.question === question);
+    const qualifierIds = await selectQualifiers(host, roomId, question, count);
+    // After a restart, the next question may already have its players.
+    if (qualifierIds && (await host.getRoom(roomId)).last_question === question)
+      reviews.push(...(await listRunnerUpReviews(host, roomId, question, qualifierIds)));
+    if (await applyDecisions(host, roomId, reviewQueue, reviews)) return qualifierIds;
+    await sleep(POLL_INTERVAL_MS);
   }
 }
 
@@ -206,17 +224,16 @@ async function announcePictures(host, roomId, plans) {
 }
 
 /**
- * Disqualifies each rejected winner, so that the next player wins and is checked in turn.
+ * Disqualifies each rejected player, so that the next one is checked in turn.
  * @param {HostClient} host
  * @param {string} roomId
  * @param {ReviewQueue} reviewQueue
- * @param {number} [question] The only question to review; by default all.
- * @returns {Promise<boolean>} Whether every doubtful winner is approved, or the room is closed already.
+ * @param {Review[]} reviews
+ * @returns {Promise<boolean>} Whether every review is approved, or the room is closed already.
  */
-async function applyDecisions(host, roomId, reviewQueue, question) {
+async function applyDecisions(host, roomId, reviewQueue, reviews) {
   let isApproved = true;
-  for (const review of await listReviews(host, roomId)) {
-    if (question !== undefined && review.question !== question) continue;
+  for (const review of reviews) {
     const decision = reviewQueue.requestDecision(review);
     if (decision === 'reject')
       await host.disqualifyPlayer(roomId, review.question, review.player_id, 'Rejected in review');
