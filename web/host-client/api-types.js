@@ -116,9 +116,9 @@
 /** @typedef {{keys: {kty: string, crv: string, x: string, kid: string}[]}} SigningKeySet */
 
 /**
- * The signed facts of a question. `winner` is the winner after `judgements`.
+ * The signed facts of a question. `winner` is the winner after `judgements`. With `room_closed`, none can follow.
  * @typedef {QuestionId & {digest: string, body: QuestionBody | null, judgements: Judgement[], voided: boolean,
- *   winner: string | null} & RestoreMark} Certificate
+ *   winner: string | null, room_closed?: true} & RestoreMark} Certificate
  */
 
 /**

@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "verify",
         description =
-                "Checks the order, winner, digest and signature of exported rulings, offline. Exits 1 if any check fails. Reports a certificate as SUPERSEDED if another of its question has more judgements.")
+                "Checks the order, winner, digest and signature of exported rulings, offline. Exits 1 if any check fails. Reports a certificate as SUPERSEDED if another of its question has more judgements. final=true means that the room was closed, so that no judgement can follow.")
 final class VerifyCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
@@ -141,7 +141,8 @@ final class VerifyCommand implements Callable<Integer> {
                             .<@Nullable String>map(Judgement::playerId)
                             .toList(),
                     "voided=" + content.voided() + " current_winner=" + content.winner()
-                            + (content.judgementsMayBeMissing() ? " judgements_may_be_missing=true" : ""),
+                            + (content.judgementsMayBeMissing() ? " judgements_may_be_missing=true" : "") + " final="
+                            + content.roomClosed(),
                     printCertificates ? new String(HostJson.encode(content), StandardCharsets.UTF_8) : null);
             checkedCertificates.add(checked);
             newestCertificates.merge(

@@ -2,7 +2,6 @@ package io.fairbuzz.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.fairbuzz.protocol.host.HostJson;
@@ -117,17 +116,14 @@ class VerifyCommandTest {
                 .doesNotContain("stale");
     }
 
-    /** Expected to fail: a signature cannot show what followed it. */
-    @Test
-    void namesNoWinnerOfASupersededCertificateAlone() throws IOException {
-        String older = signCertificate(CERTIFICATE.body(), List.of(), "stale");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsWhetherAJudgementCanFollowACertificate(boolean roomClosed) throws IOException {
+        var content = new Certificate("r", 1, DIGEST, null, List.of(), false, "c", false, roomClosed);
 
-        assertThat(runVerify(older, "--keys", writeKeys(), "--print-certificates"))
+        assertThat(runVerify(encodeJson(signer.signCertificate(content)), "--keys", writeKeys()))
                 .isZero();
-        assertThatThrownBy(
-                        () -> assertThat(output.toString()).doesNotContain("current_winner=stale"),
-                        "the known issue is fixed; call the assertion directly")
-                .isInstanceOf(AssertionError.class);
+        assertThat(output.toString()).contains("current_winner=c final=" + roomClosed);
     }
 
     @Test

@@ -52,6 +52,10 @@ class AuditIT extends QuizFixture {
                                                         .body())
                                         .toString()))
                 .isZero();
+
+        host.closeRoom(roomId).get();
+        assertThat(host.getCertificate(roomId, 1).get().orElseThrow().verify(keys))
+                .isEqualTo(new Certificate(roomId, 1, digest, BODY, List.of(judgement), false, "ben", false, true));
     }
 
     @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param body null if release 0.1.0 ruled the question
  * @param winner the winner after {@code judgements}
  * @param judgementsMayBeMissing as in {@link io.fairbuzz.protocol.host.Outcome}
+ * @param roomClosed whether the room was closed, so that no judgement can follow; always false before release 0.4.0
  */
 public record Certificate(
         String roomId,
@@ -22,7 +23,20 @@ public record Certificate(
         List<Judgement> judgements,
         boolean voided,
         @Nullable String winner,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean roomClosed) {
+    public Certificate(
+            String roomId,
+            int question,
+            String digest,
+            @Nullable QuestionBody body,
+            List<Judgement> judgements,
+            boolean voided,
+            @Nullable String winner,
+            boolean judgementsMayBeMissing) {
+        this(roomId, question, digest, body, judgements, voided, winner, judgementsMayBeMissing, false);
+    }
+
     public Certificate(
             String roomId,
             int question,

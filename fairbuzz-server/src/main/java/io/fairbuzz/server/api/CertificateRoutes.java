@@ -1,5 +1,7 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.QuestionState;
 import io.fairbuzz.protocol.signing.Certificate;
@@ -47,12 +49,20 @@ final class CertificateRoutes {
 
     private CompletableFuture<FullHttpResponse> getCertificate(ApiRequest request) {
         String roomId = RouteParameters.getRoomId(request);
-        return shards.readQuestion(roomId, RouteParameters.parseQuestion(request))
-                .thenApplyAsync(
-                        question -> signQuestion(QuestionDocuments.describeQuestion(roomId, question)), workers);
+        int number = RouteParameters.parseQuestion(request);
+        Cancellation cancellation = Cancellation.getCurrent();
+        // The room is read first, so that the question has every judgement that preceded its close.
+        return shards.callRoom(roomId, new HostRequest.GetRoom(roomId))
+                .thenCompose(room -> cancellation
+                        .callAsCurrent(() -> shards.readQuestion(roomId, number))
+                        .thenApplyAsync(
+                                question -> signQuestion(
+                                        QuestionDocuments.describeQuestion(roomId, question),
+                                        ((HostReply.RoomState) room).closed()),
+                                workers));
     }
 
-    private FullHttpResponse signQuestion(QuestionState question) {
+    private FullHttpResponse signQuestion(QuestionState question, boolean roomClosed) {
         Outcome outcome = question.outcome();
         if (outcome == null) {
             return Responses.createJson(HttpResponseStatus.ACCEPTED, Map.of("status", "collecting"));
@@ -65,7 +75,8 @@ final class CertificateRoutes {
                 outcome.judgements(),
                 outcome.voided(),
                 outcome.winner(),
-                outcome.judgementsMayBeMissing());
+                outcome.judgementsMayBeMissing(),
+                roomClosed);
         return Responses.createJson(
                 HttpResponseStatus.OK, security.getCertificateSigner().signCertificate(certificate));
     }
