@@ -2,14 +2,23 @@ package io.fairbuzz.core.archive;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.model.DisconnectReason;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The players that each room knows, with or without a seat. One thread writes, and any may read. */
 public final class RosterStore {
+    private static final int MAX_ERASED_EVICTION_COUNT = 4_096;
+
     private final KeyValueStore store;
+
+    /** The latest evictions that erasures have deleted, by the hash of their keys. No file may hold them. Only for the writing thread. */
+    private final SequencedMap<ByteBuffer, byte[]> erasedEvictions = new LinkedHashMap<>();
 
     RosterStore(KeyValueStore store) {
         this.store = store;
@@ -56,7 +65,15 @@ public final class RosterStore {
         }
         removePlayer(roomId, playerId);
         store.delete(ArchiveKeys.createDepartureKey(roomId, playerId));
-        store.delete(ArchiveKeys.createEvictionKey(roomId, playerId));
+        byte[] evictionKey = ArchiveKeys.createEvictionKey(roomId, playerId);
+        byte[] eviction = store.get(evictionKey);
+        store.delete(evictionKey);
+        if (eviction != null) {
+            erasedEvictions.putLast(hashKey(evictionKey), eviction);
+        }
+        if (erasedEvictions.size() > MAX_ERASED_EVICTION_COUNT) {
+            erasedEvictions.pollFirstEntry();
+        }
     }
 
     /** Numbers the removal or ban of a player or spectator within the room. */
@@ -73,9 +90,14 @@ public final class RosterStore {
                 store.findValue(ArchiveKeys.createEvictionCountKey(roomId), BinaryReader::readLong), 0L);
     }
 
-    /** Returns the reason of the member's last eviction if that followed the room's first {@code evictionCount}, or null. */
+    /** Returns the reason of the member's last eviction if that followed the room's first {@code evictionCount}, or null. Only for the writing thread. */
     public @Nullable DisconnectReason findEvictionAfter(String roomId, String playerId, long evictionCount) {
-        BinaryReader reader = store.findValue(ArchiveKeys.createEvictionKey(roomId, playerId), value -> value);
+        byte[] key = ArchiveKeys.createEvictionKey(roomId, playerId);
+        byte[] eviction = store.get(key);
+        if (eviction == null && !erasedEvictions.isEmpty()) {
+            eviction = erasedEvictions.get(hashKey(key));
+        }
+        BinaryReader reader = eviction == null ? null : new BinaryReader(eviction);
         if (reader == null || reader.readLong() <= evictionCount) {
             return null;
         }
@@ -105,6 +127,10 @@ public final class RosterStore {
         if (store.get(ArchiveKeys.createRosterMergeKey()) != null) {
             store.put(ArchiveKeys.createRosterRemovalKey(ArchiveKeys.createPlayerKey(roomId, playerId)), new byte[0]);
         }
+    }
+
+    private static ByteBuffer hashKey(byte[] key) {
+        return ByteBuffer.wrap(Sha256.createDigest().digest(key));
     }
 
     private @Nullable RosterEntry findEntry(String roomId, String playerId) {

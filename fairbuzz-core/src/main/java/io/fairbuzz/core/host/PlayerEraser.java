@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ final class PlayerEraser {
     private final PrimaryControl primary;
     private final Function<String, HostReply> explainMissingRoom;
 
+    /** Takes a room ID and a player ID. */
+    private final BiConsumer<String, String> evictMember;
+
     /** The erasures in round-robin order. The first one's step is in flight, or awaits the next interval. */
     private final Queue<HostRequest.ErasePlayer> queue = new ArrayDeque<>();
 
@@ -53,11 +57,16 @@ final class PlayerEraser {
     /** Omits each erasure's last step, so that small rooms are not paced. At the limit, no step is in flight. */
     private int intervalStepCount;
 
-    PlayerEraser(ShardState state, PrimaryControl primary, Function<String, HostReply> explainMissingRoom) {
+    PlayerEraser(
+            ShardState state,
+            PrimaryControl primary,
+            Function<String, HostReply> explainMissingRoom,
+            BiConsumer<String, String> evictMember) {
         this.state = state;
         this.erasures = state.getArchive().getPlayerErasures();
         this.primary = primary;
         this.explainMissingRoom = explainMissingRoom;
+        this.evictMember = evictMember;
     }
 
     /** Refuses while the player is part of an open question, whose result their removal could change. */
@@ -133,7 +142,7 @@ final class PlayerEraser {
             currentErasures.remove(request);
         }
         // A late answer that has arrived is proposed by an earlier callback, and so precedes the first step.
-        primary.removePlayer(request.roomId(), request.playerId(), false);
+        evictMember.accept(request.roomId(), request.playerId());
         // Only this step is fenced, so a stale pass restarts now. Release 0.3.0 cannot restart one: its caller must
         // retry.
         boolean isStale = erasures.findErasure(request.roomId(), request.playerId()) != null

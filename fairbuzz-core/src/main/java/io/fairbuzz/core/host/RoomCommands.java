@@ -45,7 +45,8 @@ public final class RoomCommands {
         this.archive = state.getArchive();
         this.primary = primary;
         this.restored = readOnly;
-        this.playerEraser = new PlayerEraser(state, primary, this::explainRejection);
+        this.playerEraser = new PlayerEraser(
+                state, primary, this::explainRejection, (roomId, playerId) -> evictMember(roomId, playerId, false));
         this.nextRetentionTickAt = now + RETENTION_TICK_MICROS;
     }
 

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.primary;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.DisconnectReason;
@@ -19,6 +20,10 @@ final class JoinAdmission {
             @Nullable Seat committedSeat,
             long openedAt,
             ReplicaEnvironment environment) {
+        // A gateway of release 0.2.0 cannot read STALE_JOIN. Both reasons make the client join again.
+        DisconnectReason staleJoin = environment.getProtocolVersion() >= NodeProtocol.VERSION_3
+                ? DisconnectReason.STALE_JOIN
+                : DisconnectReason.PRIMARY_UNREACHABLE;
         long sessionHash = join.identity().sessionHash();
         if (seated != null
                 && seated.sessionHash != sessionHash
@@ -31,13 +36,17 @@ final class JoinAdmission {
         if (seated != null
                 && seated.sessionHash != sessionHash
                 && (committedSeat == null || committedSeat.sessionHash() != seated.sessionHash)) {
-            return DisconnectReason.STALE_JOIN;
+            return staleJoin;
         }
         // A closed page's join can arrive after that of its reload, so a join that may be older is refused. A client
         // that still runs joins on a new connection.
         long openedEarliest = join.openedEarliest() == RemoteReading.NONE ? openedAt : join.openedEarliest();
         if (seated != null && seated.sessionHash != sessionHash && openedEarliest < seated.sessionOpenedAt) {
-            return DisconnectReason.STALE_JOIN;
+            return staleJoin;
+        }
+        // The seat of this replay has been released, as by a leave on another connection.
+        if (seated == null && !join.identity().spectator() && join.welcomed()) {
+            return staleJoin;
         }
         if (seated == null && !join.identity().spectator() && environment.getSeatBudgetUsage() >= 1) {
             return DisconnectReason.OVERLOADED;

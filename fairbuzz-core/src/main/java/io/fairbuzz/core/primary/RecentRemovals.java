@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This primary's removals and bans, which it also applies to the connections that a gateway replays after them. Unlike the stored
- * evictions, they include uncommitted ones, erasures, and those before protocol version 4.
+ * evictions, they include uncommitted ones and those before protocol version 4.
  */
 final class RecentRemovals {
     /** Counts removals and their later joins. Beyond it, the oldest removals are forgotten. */

@@ -12,26 +12,20 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.log.ShardState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each {@code expectFailure} states the right behavior, and is expected to fail. */
 class KnownModerationIssuesTest {
     final ShardFixture shard = new ShardFixture();
 
-    /** An erasure stores nothing that could show it to a later primary, and a spectator has no roster entry to miss. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void erasureClosesASpectator(boolean failsOver) {
-        TestConnection spectator = shard.joinSpectators(shard.gatewayA, 1).getFirst();
-        RemovalReplayTest.submitDuringPause(shard, failsOver, new HostRequest.ErasePlayer(ROOM, "spectator0"));
-
-        Runnable assertion = () -> assertThat(spectator.frames).endsWith("close REMOVED");
-        if (failsOver) {
-            expectFailure(assertion::run);
-        } else {
-            assertion.run();
-        }
+    /** No snapshot may hold a trace of the erased ID, and a spectator has no roster entry to miss. */
+    @Test
+    void snapshotShowsTheErasureOfASpectator() {
+        shard.joinSpectators(shard.gatewayA, 1);
+        shard.submitRequest(new HostRequest.ErasePlayer(ROOM, "spectator0"));
+        shard.advanceMillis(200);
+        var restarted = new Archive(shard.copySnapshot()).getRoster();
+        expectFailure(() ->
+                assertThat(restarted.findEvictionAfter(ROOM, "spectator0", 0)).isNotNull());
     }
 
     /** A leave counts only on the last connection, and the dead one then ends as a loss. */

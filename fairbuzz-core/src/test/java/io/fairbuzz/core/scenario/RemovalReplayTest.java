@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.log.ShardState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,41 @@ class RemovalReplayTest {
                 new HostRequest.SetBan(ROOM, "player", null));
 
         assertThat(player.frames).endsWith("close BANNED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureClosesASpectator(boolean failsOver) {
+        ShardFixture shard = new ShardFixture();
+        var spectators = shard.joinSpectators(shard.gatewayA, 2);
+        submitDuringPause(shard, failsOver, new HostRequest.ErasePlayer(ROOM, "spectator0"));
+        assertThat(spectators.get(0).frames).endsWith("close REMOVED");
+        assertThat(spectators.get(1).frames).containsExactly("welcome");
+
+        TestConnection rejoined = shard.joinSpectators(shard.gatewayA, 1).getFirst();
+        submitDuringPause(shard, failsOver);
+        assertThat(rejoined.frames).containsExactly("welcome");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 4, STALE_JOIN", "true, 4, STALE_JOIN", "false, 2, PRIMARY_UNREACHABLE"})
+    void replayedConnectionDoesNotUndoALeave(boolean failsOver, int protocolVersion, String expectedReason) {
+        ShardFixture shard = new ShardFixture();
+        shard.protocolVersion = protocolVersion;
+        TestConnection replayed = shard.joinPlayer(shard.gatewayA, "ana");
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(6_000);
+        shard.joinPlayer(shard.gatewayB, "ana").session.onClosed(true);
+        shard.advanceMillis(600);
+        assertThat(new ShardState(new Archive(shard.copySnapshot())).hasSeat(ROOM, "ana"))
+                .isFalse();
+
+        submitDuringPause(shard, failsOver);
+
+        assertThat(new ShardState(new Archive(shard.copySnapshot())).hasSeat(ROOM, "ana"))
+                .isFalse();
+        assertThat(replayed.frames).endsWith("close " + expectedReason);
+        assertThat(shard.joinPlayer(shard.gatewayA, "ana").frames).containsExactly("welcome");
     }
 
     @Test
