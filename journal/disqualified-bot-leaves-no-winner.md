@@ -12,3 +12,7 @@
 - **Why the rest stays open:** Until its disqualification, a bot's frames are those of a fast honest player, so any rule collects equally
   long after both. Collecting longer delays every buzzer room in which somebody does not press. Reopening the question breaks P1, and
   asks players who have seen the answer.
+- **No fix keeps the promises.** Take a press at 110 ms and a player who would press at 1,500 ms. The collection limit is promised to be at most
+  1,110 ms, and the host can disqualify at any time after the ruling, so the ruling cannot depend on it. It lacks the second press, and no answer may be
+  added afterward. Timing the player on after the limit, only for `late_winners`, fails too: by then their page shows the ruling, so they do not press.
+  `KnownTimingIssuesTest.playerOverOneSecondSlowerThanABotMayAnswer` is expected to fail.

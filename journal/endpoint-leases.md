@@ -15,7 +15,7 @@ cluster has thousands of them.
 
 **Limit.** A lease takes up to one heartbeat to reach the control leader. Tokens that a host signs itself, or that a release
 before 0.4.0 issued, have none, because no node knows their expiry. Until such a token joins, the cluster's state is the same with and without it,
-so an exact rule is impossible, and a safe one would forbid ever replacing all nodes. A lease for each `getRoom` would have to guess it, and would
-let any dashboard block drains. `cluster.fallback_urls` protects such tokens. `MapPlannerTest.drainKeepsOneEndpointOfAMintedToken` is the expected failure.
+so an exact rule is impossible, and a safe one would forbid ever replacing all nodes. Any rule ends the drains of a cluster without such a token at some time; a token that
+expires later, and first joins after it, is stranded. That includes a lease for each `getRoom`, which would also let any dashboard block drains. `cluster.fallback_urls` protects such tokens. `MapPlannerTest.drainKeepsOneEndpointOfAMintedToken` is the expected failure.
 
 **Test.** `MapPlannerTest.drainKeepsOneEndpointOfEachUnexpiredToken`.
