@@ -31,6 +31,58 @@ class RoomCloseRaceTest {
     }
 
     @Test
+    void aJudgementThatCommitsWithTheCloseIsAnnounced() {
+        shard.openQuestion(1, 1_000);
+        shard.advanceMillis(500);
+        ana.sendAnswer(300);
+        shard.advanceMillis(500);
+        shard.commitsHeld = true;
+        shard.judgeQuestion("ana");
+        shard.submitRequest(new HostRequest.CloseRoom(ROOM));
+        shard.commitsHeld = false;
+        shard.advanceMillis(200);
+
+        assertThat(ana.frames).endsWith("outcome 1 count=1", "close ROOM_CLOSED");
+    }
+
+    @Test
+    void aRulingThatCommitsWithTheCloseReachesEverybody() {
+        var spectators = shard.joinSpectators(shard.gatewayA, 10);
+        shard.openQuestion(1, 1_000);
+        shard.advanceMillis(500);
+        shard.stepPlayerCount = 1;
+        shard.commitsHeld = true;
+        ana.sendAnswer(300);
+        shard.advanceMillis(50);
+        shard.submitRequest(new HostRequest.CloseRoom(ROOM));
+        shard.commitsHeld = false;
+        shard.advanceMillis(500);
+
+        assertThat(spectators)
+                .allSatisfy(spectator ->
+                        assertThat(spectator.frames).endsWith("ruling 1 winner=ana NO_ANSWER", "close ROOM_CLOSED"));
+    }
+
+    @Test
+    void aConnectionThatIsReplayedDuringTheCloseGetsAMissedJudgement() {
+        shard.openQuestion(1, 1_000);
+        shard.advanceMillis(500);
+        ana.sendAnswer(300);
+        shard.advanceMillis(500);
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(5_000);
+        shard.judgeQuestion("ana");
+        shard.commitsHeld = true;
+        shard.submitRequest(new HostRequest.CloseRoom(ROOM));
+        shard.gatewayA.paused = false;
+        shard.advanceMillis(300);
+        shard.commitsHeld = false;
+        shard.advanceMillis(1_000);
+
+        assertThat(ana.frames).endsWith("outcome 1 count=1", "close ROOM_CLOSED");
+    }
+
+    @Test
     void aReplayedConnectionGetsAMissedJudgementBeforeTheClose() {
         shard.openQuestion(1, 1_000);
         shard.advanceMillis(500);
