@@ -325,7 +325,7 @@ paths:
       description: >-
         The JWS has alg EdDSA, typ fairbuzz-certificate and the kid of a published key. Its payload has room_id,
         question, digest, body (null if release 0.1.0 ruled it), judgements, voided and winner, and
-        judgements_may_be_missing in a restored room. It is signed when read;
+        judgements_may_be_missing in a restored room. It has room_closed: true once no judgement can follow. It is signed when read;
         of two certificates, the one with more judgements is newer.
       responses:
         "200":
