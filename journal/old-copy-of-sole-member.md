@@ -1,13 +1,20 @@
-# One old disk gave two winners if its log had a single member
+# Old disks from a time of fewer members gave two winners
 
 - **Found by** a model tester of the fixes to recovery.
-- **Symptom.** A survivor's disk was copied after `recover`, and put back after the replacements had joined. Cut off at its start, the node ruled a published question again.
-- **Cause.** The only member of a log elects itself before any report.
-- **Fix.** The watermark also holds the group's member count. `SoleMemberCheck` refuses a disk that is behind it and has no other member, at every start. A node
-  that never had peers can still be put back to a copy.
-- **Open.** After a reboot, the copy equals a group that has not grown. Waiting for the map's other nodes would make every restart of a lone survivor
-  need `recover` again, and would not cover a cluster that grew from one node. It was not built.
-- **Two survivors of five** did the same. A logged membership that is a minority of the map's now waits for the others after a restart, unless it has a leader.
-  That costs a repeated `recover` if a survivor restarts before any replacement. Copies whose map already shows the smaller group are not covered.
-- **A second old copy** passed the check, which has [its own entry](second-old-copy.md).
-- **Tests.** `ReplicaRecoveryTest.oldDiskOfASoleMember*`, of which the reboot is expected to fail, and `oldDisksOfAFormerQuorumServeNoOldStateAfterAReboot`.
+- **Symptom.** A survivor's disk was copied after `recover`, and put back after the replacements had joined. Cut off at its start, the node ruled a published
+  question again. So did two survivors of five.
+- **Cause.** A minority of the full group's disks was a quorum of the members in their logs. The only member of a log also elected itself before any report.
+- **First fixes.** `SoleMemberCheck` refused a disk behind its watermark, which a reboot defeats. A logged minority of the map's members waited for the others,
+  which missed three or four logged members of five, and a repeated `recover` then took the old log for complete.
+- **Fix.** If a log has fewer members than the map, `RecoveryRule` allows for a minority of the *map's* count to be old. Unless the reports still intersect every
+  logged quorum, the replica waits for a later log, for proof of a mere restart, or for `recover`, which then starts an epoch. Reports of the map's other nodes
+  confirm nothing, because other nodes may have replaced them.
+- **The library** elects an only member without a message. `RaftNode` hides that configuration during `init`, and defers the election timer until the rule supports
+  the local log. Resuming at admission was wrong: a new test showed the replica electing itself after it had seen the later log.
+- **Cost.** A lone survivor's restart takes 3 s longer. After a reboot, or an upgrade from 0.3.0, it needs `recover` again, which ends its open games.
+- **Not covered.** A group whose map has one member starts at once, so that a single node survives a reboot. `SoleMemberCheck` remains for it. Only restored shards
+  grow from there, and they rule nothing.
+- **Open.** A lone survivor's disk is copied to another machine and runs there. Its former machine, never rebooted, then starts the node while cut off.
+  Disk, memory and messages equal those of a mere restart, so only a `recover` after every restart could prevent it.
+- **Tests.** `RecoveryRuleTest.reducedGroupWaitsWhileOldDisksMayHideItsGrowth`, and `ReplicaRecoveryTest.*Sole*`; `soleSurvivorThatRanOnAnotherMachine*` is expected to fail.
+  On real processes, the old copy answers 503 while cut off, and then catches up. [A second old copy](second-old-copy.md) has its own entry.

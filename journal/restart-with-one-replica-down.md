@@ -38,4 +38,4 @@ cover. Such a start has promised nothing, so the next one reuses its incarnation
 | B's machine reboots | C was cut off, A and B published a ruling, and B returned with an old disk | `replicaThatRanOnAnotherMachineWaitsOnItsFormerOne` |
 | B and C restart together, or C before B has caught up | A was recovered alone meanwhile, and is only cut off | `twoRestartedReplicasDoNotConfirmEachOther` |
 
-A token that B leaves with C at an orderly shutdown could cover a planned reboot. It was not built. `rebootedReplicaServesWhileTheThirdIsDown` is expected to fail.
+A token that B leaves with C at an orderly shutdown could cover a planned reboot. It was not built. `twoReplicasServeAfterARebootOrAJointRestartWhileTheThirdIsDown` is expected to fail in both cases.

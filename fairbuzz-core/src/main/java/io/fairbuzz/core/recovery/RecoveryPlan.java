@@ -77,7 +77,7 @@ public record RecoveryPlan(
         }
         List<String> survivorList = List.copyOf(survivors);
         HistoryReset reset = null;
-        if (historyLost) {
+        if (historyLost || (rule.isGrowthPossible() && !hasLeader && !waitingNodes.isEmpty())) {
             long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
             long commitIndex = isCommitTracked(best.lastLogPosition(), reports)
                             && canSkipUnconfirmedEntries(memberSets, reports, lostNodes, maxTerm)

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Decides when a replica that has just started may take part in its Raft group. One instance for each start; not
@@ -31,6 +32,7 @@ public final class RecoveryRule {
     private boolean groupFormed;
     private boolean dataLossAccepted;
     private boolean quorumWiped;
+    private boolean growthPossible;
     private Set<Long> previousIncarnations = Set.of();
     private boolean diskCurrent;
     private LogPosition minCandidatePosition = LogPosition.EMPTY;
@@ -123,6 +125,11 @@ public final class RecoveryRule {
         return quorumWiped;
     }
 
+    /** Returns whether the last round could not rule out that the group has more members than the best reported log states. */
+    public boolean isGrowthPossible() {
+        return growthPossible;
+    }
+
     /** Returns the log position that covers every acknowledgement of this replica's previous processes. */
     public LogPosition getRequiredPosition() {
         return minCandidatePosition;
@@ -153,6 +160,7 @@ public final class RecoveryRule {
 
         missingNodes.clear();
         quorumWiped = false;
+        growthPossible = false;
         if (best.lastLogPosition().equals(LogPosition.EMPTY)) {
             requireUnanimousBootstrap(local.initialMembers(), reports);
             if (groupFormed) {
@@ -160,10 +168,18 @@ public final class RecoveryRule {
             }
         } else {
             List<List<String>> memberSets = listPossibleMemberSets(best, reports.values());
+            List<String> fullMembers = findFullMembersIfGrowthIsPossible(best, reports);
+            addOtherNodes(nodesToAsk, fullMembers);
+            // An only member is its own confirming quorum, so the other nodes first get time to report a later log.
             diskCurrent |= !previousIncarnations.isEmpty()
+                    && (fullMembers.isEmpty() || earlierVotesExpired)
                     && memberSets.stream().allMatch(memberSet -> hasConfirmingQuorum(memberSet, reports));
             for (List<String> memberSet : memberSets) {
                 requireQuorumIntersection(memberSet, reports, earlierVotesExpired);
+            }
+            growthPossible = !fullMembers.isEmpty() && !diskCurrent;
+            if (growthPossible) {
+                requireOverride(best, fullMembers, reports);
             }
             requireUnwipedQuorums(best.members(), reports);
             requireUnwipedQuorums(best.oldMembers(), reports);
@@ -211,12 +227,13 @@ public final class RecoveryRule {
 
     /**
      * Initial members that no log has heard of may be newer than every reported log, as when removed replicas return
-     * together with a member's empty disk. Without a leader to confirm the log, they must report as well. So must those that a
-     * recovery has removed, because the logs may be copies from before their replacement.
+     * together with a member's empty disk. Without a leader to confirm the log, they must report as well.
      */
     private List<List<String>> listPossibleMemberSets(ReplicaReport best, Collection<ReplicaReport> reports) {
         List<List<String>> memberSets = new ArrayList<>(List.of(best.members(), best.oldMembers()));
-        if (reports.stream().anyMatch(report -> report.nodeId().equals(report.leader()))) {
+        // No other node can confirm the disk of an only member, which findFullMembersIfGrowthIsPossible covers.
+        if (best.members().equals(List.of(localNodeId))
+                || reports.stream().anyMatch(report -> report.nodeId().equals(report.leader()))) {
             return memberSets;
         }
         Set<String> loggedNodes = new TreeSet<>();
@@ -228,14 +245,34 @@ public final class RecoveryRule {
             unconfirmedSets.add(report.initialMembers());
         }
         unconfirmedSets.stream()
-                .filter(memberSet -> !loggedNodes.containsAll(memberSet) || isReduced(best.members(), memberSet))
+                .filter(memberSet -> !loggedNodes.containsAll(memberSet))
                 .forEach(memberSets::add);
         return memberSets;
     }
 
-    /** The only member of a group has elected itself before any round. */
-    private static boolean isReduced(List<String> loggedMembers, List<String> initialMembers) {
-        return loggedMembers.size() > 1 && 2 * loggedMembers.size() < initialMembers.size();
+    /**
+     * A recovery leaves fewer members than the initial ones, and replacements then join. A minority of the full group's disks may be copies from that
+     * time, and yet a quorum of their logged members. Returns the initial members if the reports allow that, otherwise an empty list.
+     */
+    private List<String> findFullMembersIfGrowthIsPossible(ReplicaReport best, Map<String, ReplicaReport> reports) {
+        List<String> fullMembers = reports.values().stream()
+                .map(ReplicaReport::initialMembers)
+                .max(Comparator.comparingInt(List::size))
+                .orElseThrow();
+        boolean possible = Stream.of(best.members(), best.oldMembers())
+                .anyMatch(memberSet -> memberSet.size() < fullMembers.size()
+                        && !intersectsEveryQuorum(memberSet, computeMinoritySize(fullMembers), reports));
+        return possible ? fullMembers : List.of();
+    }
+
+    /** No report can show that the group has not grown, because any node may have replaced the lost ones. */
+    private void requireOverride(ReplicaReport best, List<String> fullMembers, Map<String, ReplicaReport> reports) {
+        Stream.concat(best.members().stream(), fullMembers.stream())
+                .filter(nodeId -> !reports.containsKey(nodeId) && !lostNodes.contains(nodeId))
+                .forEach(missingNodes::add);
+        if (!dataLossAccepted && missingNodes.isEmpty()) {
+            addOtherNodes(missingNodes, fullMembers);
+        }
     }
 
     private boolean hasConfirmingQuorum(List<String> memberSet, Map<String, ReplicaReport> reports) {
@@ -261,19 +298,29 @@ public final class RecoveryRule {
                 .filter(nodeId -> !reports.containsKey(nodeId))
                 .toList();
         boolean isMember = memberSet.contains(localNodeId);
-        int quorumSize = memberSet.size() / 2 + 1;
-        long recoveringCount = reports.values().stream()
-                .filter(report -> memberSet.contains(report.nodeId()))
-                .filter(report -> report.nodeId().equals(localNodeId) || report.stage() != Stage.RECOVERED)
-                .count();
-        int minoritySize = Math.max(1, memberSet.size() - quorumSize);
-        long untrustedCount = isMember ? Math.min(recoveringCount, minoritySize) : 0;
-        boolean intersectsEveryQuorum =
-                (diskCurrent && earlierVotesExpired) || silentNodes.size() + untrustedCount < quorumSize;
+        boolean intersectsEveryQuorum = (diskCurrent && earlierVotesExpired)
+                || intersectsEveryQuorum(memberSet, isMember ? computeMinoritySize(memberSet) : 0, reports);
         // A silent member may still be a candidate that holds a vote of this replica's previous process.
         if (!intersectsEveryQuorum || (isMember && !earlierVotesExpired)) {
             silentNodes.stream().filter(nodeId -> !lostNodes.contains(nodeId)).forEach(missingNodes::add);
         }
+    }
+
+    /** Returns whether each quorum of {@code memberSet} has reported from a current disk, if at most {@code maxOldDiskCount} are old. */
+    private boolean intersectsEveryQuorum(
+            List<String> memberSet, int maxOldDiskCount, Map<String, ReplicaReport> reports) {
+        long silentCount = memberSet.stream()
+                .filter(nodeId -> !reports.containsKey(nodeId))
+                .count();
+        long recoveringCount = reports.values().stream()
+                .filter(report -> memberSet.contains(report.nodeId()))
+                .filter(report -> report.nodeId().equals(localNodeId) || report.stage() != Stage.RECOVERED)
+                .count();
+        return silentCount + Math.min(recoveringCount, maxOldDiskCount) <= memberSet.size() / 2;
+    }
+
+    private static int computeMinoritySize(List<String> memberSet) {
+        return Math.max(1, (memberSet.size() - 1) / 2);
     }
 
     /** A quorum of wiped members may have committed entries that no log holds any longer. */

@@ -2,6 +2,7 @@ package io.fairbuzz.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -212,5 +213,39 @@ class RecoveryRuleTest {
 
         assertThat(rule.evaluateRound(createReport("a", 5, members), reports, earlierVotesExpired))
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a, abc, '', '', false",
+        "a, abc, bc, '', false",
+        "ab, abc, b, '', true",
+        "ab, abcde, b, '', false",
+        "ab, abcde, '', b, true",
+        "abc, abcde, b, c, false",
+        "abc, abcde, '', bc, true",
+        "abcd, abcde, b, c, false",
+        "abcd, abcde, bcd, '', true",
+        "b, abcde, b, '', false",
+        "b, abcde, '', b, true"
+    })
+    void reducedGroupWaitsWhileOldDisksMayHideItsGrowth(
+            String loggedMembers, String fullMembers, String startingNodes, String runningNodes, boolean expected) {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes(fullMembers));
+        List<ReplicaReport> reports = new ArrayList<>(createReports(runningNodes, 5, loggedMembers));
+        for (String nodeId : parseNodes(startingNodes + "a")) {
+            reports.add(new ReplicaReport(
+                    nodeId,
+                    1,
+                    new LogPosition(1, 5),
+                    parseNodes(loggedMembers),
+                    List.of(),
+                    parseNodes(fullMembers),
+                    parseNodes(fullMembers),
+                    null,
+                    Stage.COLLECTING));
+        }
+
+        assertThat(rule.evaluateRound(reports.getLast(), reports, true)).isEqualTo(expected);
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Also keeps the disk thread running until every flush has returned. The library checks for a shutdown and then queues
  * the flush, which would wait for ever if that thread had exited between the two.
  */
-final class LockingLogManager extends LogManagerImpl {
+class LockingLogManager extends LogManagerImpl {
     private final Lock storageReadLock;
     private final ReadWriteLock diskThreadLock = new ReentrantReadWriteLock();
 

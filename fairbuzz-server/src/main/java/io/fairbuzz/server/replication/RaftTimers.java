@@ -63,8 +63,10 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
     @Override
     public Timer getElectionTimer(boolean shared, String name) {
         RaftNode node = STARTING_NODE.get();
-        return new FailureTimer(_ -> Math.max(0, node.getMillisUntilLeaderExpiry())
-                + ThreadLocalRandom.current().nextLong(10, node.hasRecentLeaderCrash() ? 30 : 150));
+        return new FailureTimer(
+                _ -> Math.max(0, node.getMillisUntilLeaderExpiry())
+                        + ThreadLocalRandom.current().nextLong(10, node.hasRecentLeaderCrash() ? 30 : 150),
+                node::isSoleCandidacyForbidden);
     }
 
     /** Retries a split vote quickly, and backs off until the timeout also fits slow disks and networks. */

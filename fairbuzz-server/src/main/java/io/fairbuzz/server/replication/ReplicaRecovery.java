@@ -96,8 +96,9 @@ final class ReplicaRecovery {
     /** The first evaluation adds the local log's members to those to ask, and admits the only member of a group. */
     void start() {
         RaftNode.RaftState state = node.readState();
-        // The only member of a group has already elected itself.
-        if (state.members().size() > 1 && watermark.isDiskRolledBack(state.term())) {
+        // The only member of a group has otherwise elected itself already.
+        if ((state.members().size() > 1 || node.hasDeferredInitialElection())
+                && watermark.isDiskRolledBack(state.term())) {
             writeOrHalt(recoveryFile::markWiped);
         }
         synchronized (rule) {
@@ -303,13 +304,17 @@ final class ReplicaRecovery {
             startCatchingUp(local.wiped());
         } else if (stage == Stage.COLLECTING && getElapsedMillis() > nextWarningMillis) {
             nextWarningMillis += WARNING_INTERVAL_MILLIS;
-            LOG.warn(
-                    readRule(RecoveryRule::isQuorumWiped)
-                            ? "groupId={} may have lost rulings with the disks of nodes {}. Restore a disk, or see `fairbuzz recover --help`"
-                            : "groupId={} cannot take part until nodes {} report. Start them, or see `fairbuzz recover --help`",
-                    node.getGroupId(),
-                    getMissingNodes());
+            LOG.warn(selectWarningFormat(), node.getGroupId(), getMissingNodes());
         }
+    }
+
+    private String selectWarningFormat() {
+        if (readRule(RecoveryRule::isQuorumWiped)) {
+            return "groupId={} may have lost rulings with the disks of nodes {}. Restore a disk, or see `fairbuzz recover --help`";
+        }
+        return readRule(RecoveryRule::isGrowthPossible)
+                ? "groupId={} lacks members since a recovery, and this disk may predate their replacement. Start nodes {} or their replacements. If none has joined, repeat `fairbuzz recover`"
+                : "groupId={} cannot take part until nodes {} report. Start them, or see `fairbuzz recover --help`";
     }
 
     /** Returns false, and excludes this replica, if joining the history of {@code reports} could overwrite committed entries or merge two histories. Also returns false while {@code reports} offer two histories. */

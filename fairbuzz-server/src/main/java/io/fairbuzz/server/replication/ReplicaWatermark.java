@@ -60,9 +60,10 @@ final class ReplicaWatermark implements AutoCloseable {
         memberCount = sameCluster ? previous.memberCount() : 0;
         term = previous.term();
         position = previous.position();
-        coveredIncarnations = new ArrayList<>(previous.incarnations());
+        coveredIncarnations =
+                new ArrayList<>(sameCluster || "".equals(previous.clusterId()) ? previous.incarnations() : List.of());
         incarnation = previous.lastIncarnation() == Incarnations.UNKNOWN
-                        || coveredIncarnations.contains(previous.lastIncarnation())
+                        || previous.incarnations().contains(previous.lastIncarnation())
                 ? new SecureRandom().nextLong(1, Long.MAX_VALUE)
                 : previous.lastIncarnation();
     }

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Refuses an old disk whose log has one member if the group has grown since. That replica would elect itself without any report. */
+/** Refuses an old disk whose log and map have one member if the group has grown since. That replica would elect itself without any report. */
 final class SoleMemberCheck {
     private final Path markerFile;
     private final ReplicaWatermark watermark;

@@ -196,11 +196,17 @@ class ReplicaRecoveryTest {
         assertUnavailable("b", "c");
     }
 
-    /** Expected to fail: without its watermark, a replica cannot tell its current disk from an old one. */
-    @Test
-    void rebootedReplicaServesWhileTheThirdIsDown() throws Exception {
+    /** Expected to fail: without its watermark and a running peer, a replica cannot tell its current disk from an old one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoReplicasServeAfterARebootOrAJointRestartWhileTheThirdIsDown(boolean restartsBoth) throws Exception {
         group.killNodes("a", "b");
-        Files.delete(WatermarkFile.findPath("b", group.getDirectory("b")));
+        if (restartsBoth) {
+            group.killNodes("c");
+            group.startNode("c", MEMBERS);
+        } else {
+            Files.delete(WatermarkFile.findPath("b", group.getDirectory("b")));
+        }
         group.startNode("b", MEMBERS);
         Thread.sleep(7 * ELECTION_TIMEOUT_MILLIS);
 
@@ -618,7 +624,7 @@ class ReplicaRecoveryTest {
         group.expectFatalErrors("old copy");
 
         for (int startCount = 0; startCount < 2; startCount++) {
-            assertThatThrownBy(() -> group.startNode("a", MEMBERS)).hasMessageContaining("old copy");
+            assertThatThrownBy(() -> group.startNode("a", List.of("a"))).hasMessageContaining("old copy");
         }
     }
 
@@ -643,21 +649,86 @@ class ReplicaRecoveryTest {
         group.replaceDirectory("a", "old");
         group.expectFatalErrors("old copy");
 
-        assertThatThrownBy(() -> group.startNode("a", MEMBERS)).hasMessageContaining("old copy");
+        assertThatThrownBy(() -> group.startNode("a", List.of("a"))).hasMessageContaining("old copy");
     }
 
-    /** Expected to fail: without its watermark, the replica equals one whose group has not grown. */
-    @Test
-    void oldDiskOfASoleMemberServesNoOldStateAfterAReboot() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"intact", "deleted", "foreign"})
+    void oldDiskOfASoleSurvivorCatchesUpBeforeItServes(String watermark) throws Exception {
         restoreDiskOfSoleMember();
-        Files.delete(WatermarkFile.findPath("a", group.getDirectory("a")));
-        group.startNode("a", MEMBERS);
+        if (!watermark.equals("intact")) {
+            Files.delete(WatermarkFile.findPath("a", group.getDirectory("a")));
+        }
+        if (watermark.equals("foreign")) {
+            WatermarkFile file = new WatermarkFile("a", group.getDirectory("a"));
+            file.writeContent(new WatermarkFile.Content(1, new LogPosition(1, 1), List.of(1L), 1, 1, "other"));
+            file.close();
+        }
 
-        List<String> entries = group.readEntries("a");
+        group.startNode("a", MEMBERS);
+        assertUnavailable("a");
+        group.startNode("d", List.of("a", "d"));
+
+        assertThat(group.readEntries("a")).containsExactly("question", "ruling");
+    }
+
+    @Test
+    void restartedSoleSurvivorContinuesWithoutAnotherOverride() {
+        recoverSoleSurvivor();
+        group.killNodes("c");
+
+        group.startNode("c", MEMBERS);
+
+        assertThat(group.readEntries("c")).containsExactly("question", "ruling");
+    }
+
+    @Test
+    void rebootedSoleSurvivorStartsAnotherEpochAfterARepeatedOverride() throws Exception {
+        recoverSoleSurvivor();
+        long firstEpoch = ResetEpochs.getEpoch(group.waitForLeader().log().getLeaderTerm());
+        group.killNodes("c");
+        Files.delete(WatermarkFile.findPath("c", group.getDirectory("c")));
+        group.startNode("c", MEMBERS);
+        group.killNodes("c");
+        group.startNode("c", MEMBERS);
+        assertUnavailable("c");
+
+        group.declareLost("c", "a", "b");
+
+        assertThat(group.readEntries("c")).containsExactly("question", "ruling");
+        assertThat(ResetEpochs.getEpoch(group.waitForLeader().log().getLeaderTerm()))
+                .isGreaterThan(firstEpoch);
+    }
+
+    /** Expected to fail: the former machine's disk and memory equal those after a mere restart of the process. */
+    @Test
+    void soleSurvivorThatRanOnAnotherMachineServesNoOldStateOnItsFormerOne() throws IOException {
+        recoverSoleSurvivor();
+        Path watermarkPath = WatermarkFile.findPath("c", group.getDirectory("c"));
+        group.killNodes("c");
+        group.replaceDirectory("old", "c");
+        Path savedWatermarkPath = Files.move(watermarkPath, directory.resolve("watermark"));
+        group.startNode("c", MEMBERS);
+        group.declareLost("c", "a", "b");
+        group.commitEntry("next ruling");
+        group.killNodes("c");
+        group.replaceDirectory("c", "old");
+        Files.move(savedWatermarkPath, watermarkPath, StandardCopyOption.REPLACE_EXISTING);
+
+        group.startNode("c", MEMBERS);
+
+        List<String> entries = group.readEntries("c");
         assertThatThrownBy(
-                        () -> assertThat(entries).contains("ruling"),
+                        () -> assertThat(entries).contains("next ruling"),
                         "the known issue is fixed; call the assertion directly")
                 .isInstanceOf(AssertionError.class);
+    }
+
+    private void recoverSoleSurvivor() {
+        group.killNodes("a", "b", "c");
+        group.startNode("c", MEMBERS);
+        group.declareLost("c", "a", "b");
+        group.commitEntry("ruling");
     }
 
     @Test
