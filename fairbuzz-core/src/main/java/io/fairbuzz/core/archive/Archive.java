@@ -36,10 +36,16 @@ public final class Archive {
     public final class Snapshot {
         private final Encodable liveState;
         private final List<ResultWriter> writers;
+        private @Nullable Encodable openingReadings;
 
         private Snapshot(Encodable liveState, List<ResultWriter> writers) {
             this.liveState = liveState;
             this.writers = writers;
+        }
+
+        /** Adds the value of {@link Archive#findOpeningReadings}. */
+        public void setOpeningReadings(Encodable readings) {
+            openingReadings = readings;
         }
 
         /** For the writing thread, before any further write. */
@@ -54,6 +60,9 @@ public final class Archive {
                 synchronized (unfinishedWriters) {
                     unfinishedWriters.remove(writer);
                 }
+            }
+            if (openingReadings != null) {
+                put.accept(ArchiveKeys.createOpeningReadingsKey(), openingReadings.encode());
             }
             put.accept(
                     ArchiveKeys.createLiveStateKey(),
@@ -330,6 +339,11 @@ public final class Archive {
     /** The value starts with its format version. */
     public @Nullable BinaryReader findLiveState() {
         return store.findValue(ArchiveKeys.createLiveStateKey(), reader -> reader);
+    }
+
+    /** Returns the clock readings of a snapshot's open questions. They are no replicated state, and a store may lack them. */
+    public @Nullable BinaryReader findOpeningReadings() {
+        return store.findValue(ArchiveKeys.createOpeningReadingsKey(), reader -> reader);
     }
 
     /** Returns the next page of a backup; an empty page is the last. */

@@ -42,6 +42,7 @@ final class ArchiveKeys {
     private static final byte WRITE_OUTCOME = (byte) 230;
     private static final byte WRITE_SLOT = (byte) 231;
     private static final byte NEXT_WRITE_INDEX = (byte) 232;
+    private static final byte OPENING_READINGS = (byte) 240;
 
     /** The prefixes of a room's data. The room ID follows each of them. */
     private static final List<Byte> ROOM_DATA = List.of(
@@ -181,6 +182,10 @@ final class ArchiveKeys {
 
     static byte[] createLiveStateKey() {
         return new byte[] {LIVE_STATE};
+    }
+
+    static byte[] createOpeningReadingsKey() {
+        return new byte[] {OPENING_READINGS};
     }
 
     static byte[] createQuestionBodyKey(String roomId, int question) {

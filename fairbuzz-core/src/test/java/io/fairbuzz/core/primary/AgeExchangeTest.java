@@ -1,7 +1,6 @@
 package io.fairbuzz.core.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
@@ -20,10 +19,14 @@ import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AgeExchangeTest {
     private static final String ROOM = "r0-0123456789abcdef";
     private static final QuestionSettings SETTINGS = new QuestionSettings("1", 600_000, 0, null, null, List.of(), "00");
+    private static final LogRecord CREATION = new LogRecord.CreateRoom(ROOM, new RoomSettings(1_000_000, 3_000_000));
+    private static final LogRecord.MarkClock READING = new LogRecord.MarkClock(1, 1_000_000_000);
+    private static final LogRecord OPENING = new LogRecord.OpenQuestion(ROOM, 1, SETTINGS);
 
     private long trueTime;
     private int protocolVersion = NodeProtocol.VERSION_3;
@@ -34,16 +37,13 @@ class AgeExchangeTest {
     private final class Replica extends StubReplicaEnvironment {
         final Queue<GatewayPacket> sentPackets = new ArrayDeque<>();
         final ShardState state = new ShardState(new Archive(new MemoryStore()));
-        final QuestionAges ages = new QuestionAges(this);
+        final QuestionAges ages = new QuestionAges(this, state);
         final AgeExchange exchange = new AgeExchange(this, state, ages);
         private final long clockId;
 
         Replica(long clockId) {
             this.clockId = clockId;
-            for (LogRecord record : List.of(
-                    new LogRecord.CreateRoom(ROOM, new RoomSettings(1_000_000, 3_000_000)),
-                    new LogRecord.MarkClock(1, 1_000_000_000),
-                    new LogRecord.OpenQuestion(ROOM, 1, SETTINGS))) {
+            for (LogRecord record : List.of(CREATION, READING, OPENING)) {
                 state.applyRecord(record);
                 ages.observeRecord(record, clockId != 1, readClock());
             }
@@ -143,7 +143,7 @@ class AgeExchangeTest {
         restarted.exchange.receiveReport(
                 "other",
                 new GatewayPacket.AgeReport(
-                        2, restarted.readClock(), new GatewayPacket.ClockReading(1, 0), List.of(reported)));
+                        2, restarted.readClock(), new GatewayPacket.ClockReading(4, 0), List.of(reported)));
         trueTime = delayMicros;
 
         restarted.exchange.answerQuery("other", new GatewayPacket.AgeQuery(3, 0));
@@ -154,23 +154,57 @@ class AgeExchangeTest {
         assertThat(restarted.ages.countBoundedAges()).isZero();
     }
 
-    /** Expected to fail, as simulation seed 92018309 does: a snapshot holds no clock reading. */
+    /** The schedule of simulation seeds 92018309 and 99055868. */
+    @ParameterizedTest
+    @CsvSource({"4, true", "3, false"})
+    void replicaThatGotTheOpeningOnlyInASnapshotReportsItsAge(int version, boolean expectedReported) {
+        protocolVersion = version;
+        ShardReplica source = createReplica(restarted);
+        applyRecords(source, CREATION, READING, OPENING);
+        trueTime = 3_000_000;
+
+        ShardReplica replica = createReplica(survivor).createSuccessor(loadSnapshot(source));
+
+        assertThat(queryMaxAges(replica, survivor)).isEqualTo(expectedReported ? List.of(3_000_000L) : List.of());
+    }
+
+    /** The other replica has kept its clock, but reports no age because it has not heard of the opening. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedReplicaConvertsAReadingOfItsSnapshot(boolean openingFollowsSnapshot) {
+        protocolVersion = NodeProtocol.VERSION_4;
+        ShardReplica source = createReplica(new Replica(3));
+        applyRecords(source, CREATION, READING);
+        if (!openingFollowsSnapshot) {
+            applyRecords(source, OPENING, new LogRecord.MarkClock(1, READING.reading() + 2_000_000));
+        }
+        trueTime = 3_000_000;
+        ShardReplica replica = new ShardReplica(restarted, loadSnapshot(source), false);
+        if (openingFollowsSnapshot) {
+            applyRecords(replica, OPENING);
+        }
+        assertThat(queryMaxAges(replica, restarted)).isEmpty();
+
+        var answeredAt = new GatewayPacket.ClockReading(1, survivor.readClock());
+        replica.receivePacket("other", 0, new GatewayPacket.AgeReport(2, restarted.readClock(), answeredAt, List.of()));
+
+        assertThat(queryMaxAges(replica, restarted)).containsExactly(3_006_000L);
+    }
+
     @Test
-    void replicaThatGotTheOpeningOnlyInASnapshotReportsItsAge() {
-        ShardReplica replica = new ShardReplica(restarted, new ShardState(new Archive(new MemoryStore())), false);
-        replica.receivePacket(
-                "other",
-                0,
-                new GatewayPacket.AgeReport(
-                        2, restarted.readClock(), new GatewayPacket.ClockReading(1, survivor.readClock()), List.of()));
+    void storedReadingOfAQuestionThatIsNoLongerOpenIsIgnored() {
+        protocolVersion = NodeProtocol.VERSION_4;
+        ShardReplica source = createReplica(restarted);
+        applyRecords(source, CREATION, READING, OPENING);
+        source.captureSnapshot().completeStore();
+        applyRecords(source, new LogRecord.MarkHistoryLoss(1, false, 0));
+        source.getState().saveLiveState();
 
-        replica.createSuccessor(survivor.state).receivePacket("other", 0, new GatewayPacket.AgeQuery(3, 0));
+        QuestionAges ages =
+                new QuestionAges(survivor, new ShardState(source.getState().getArchive()));
+        ages.copyClockRelations(survivor.ages);
 
-        var report = (GatewayPacket.AgeReport) restarted.sentPackets.remove();
-        assertThatThrownBy(
-                        () -> assertThat(report.ages()).hasSize(1),
-                        "the known issue is fixed; call the assertion directly")
-                .isInstanceOf(AssertionError.class);
+        assertThat(ages.getAge(ROOM, survivor.readClock()).openedEarliest()).isNull();
     }
 
     @Test
@@ -209,5 +243,26 @@ class AgeExchangeTest {
         restarted.exchange.sendDueQueries();
         assertThat(restarted.sentPackets).isEmpty();
         assertThat(restarted.exchange.isAwaitingReports()).isFalse();
+    }
+
+    private static ShardReplica createReplica(Replica environment) {
+        return new ShardReplica(environment, new ShardState(new Archive(new MemoryStore())), false);
+    }
+
+    private static void applyRecords(ShardReplica replica, LogRecord... records) {
+        BinaryWriter entry = LogEntry.startEntry(1);
+        List.of(records).forEach(entry::writeValue);
+        replica.applyEntry(1, entry.toByteArray(), true);
+    }
+
+    private static ShardState loadSnapshot(ShardReplica source) {
+        source.captureSnapshot().completeStore();
+        return new ShardState(source.getState().getArchive());
+    }
+
+    private static List<Long> queryMaxAges(ShardReplica replica, Replica environment) {
+        replica.receivePacket("other", 0, new GatewayPacket.AgeQuery(3, 0));
+        return ((GatewayPacket.AgeReport) environment.sentPackets.remove())
+                .ages().stream().map(GatewayPacket.AgeBounds::maxMicros).toList();
     }
 }

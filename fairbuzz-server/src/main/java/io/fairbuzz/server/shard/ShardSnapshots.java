@@ -2,7 +2,7 @@ package io.fairbuzz.server.shard;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.KeyValueStore;
-import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.primary.ShardReplica;
 import io.fairbuzz.server.storage.RocksStore;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -18,11 +18,11 @@ final class ShardSnapshots {
 
     /** Completes once the database also holds every write that was deferred meanwhile, on which {@link RoomEraser} relies. */
     static CompletableFuture<Void> saveSnapshot(
-            int shard, Supplier<ShardState> state, RocksStore store, Executor shardThread, Path directory) {
+            int shard, Supplier<ShardReplica> replica, RocksStore store, Executor shardThread, Path directory) {
         CompletableFuture<Void> saved = CompletableFuture.supplyAsync(
                         () -> {
                             store.freezeDatabase();
-                            return state.get().captureSnapshot();
+                            return replica.get().captureSnapshot();
                         },
                         shardThread)
                 .thenAcceptAsync(
