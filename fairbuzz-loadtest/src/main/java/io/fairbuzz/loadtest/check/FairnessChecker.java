@@ -112,6 +112,11 @@ final class FairnessChecker {
             countIf(round, true, Counter.MISSED_AT_WALL_TIME_LIMIT);
         } else {
             countIf(round, true, Counter.ELIGIBLE_REFUSED);
+            countIf(
+                    round,
+                    round.computeDialLagMicros() > LinkEligibility.MAX_LINK_DELAY_MICROS
+                            && (round.record().promptReadAt == 0 || "late".equals(round.record().reply)),
+                    Counter.REFUSED_AFTER_DIAL_LAG);
             findings.addExample("eligible_refused", round.describeFailure(text));
         }
     }

@@ -19,6 +19,8 @@ public final class Findings {
         ELIGIBLE_ANSWERS,
         /** Includes the honest players on an eligible link who never got the prompt. */
         ELIGIBLE_REFUSED,
+        /** Of those, the players who missed a ruling after the generator had held their dials for over 1 s. */
+        REFUSED_AFTER_DIAL_LAG,
         /** Like {@link #ELIGIBLE_REFUSED}, in a ruling that reports the wall-time limit. Not a failure. */
         MISSED_AT_WALL_TIME_LIMIT,
         /** Refused, and not eligible only because the generator's own lag added to the injected delay. */

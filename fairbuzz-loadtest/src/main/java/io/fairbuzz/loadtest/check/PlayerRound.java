@@ -14,6 +14,8 @@ record PlayerRound(
         PlayerRecord player,
         RoundRecord record,
         @Nullable RankingEntry entry) {
+    private static final long RECONNECT_ALLOWANCE_MICROS = 8_200_000;
+
     /** A player whose welcome came after the question was sent may or may not have been seated for it. */
     boolean isCertainlySeated() {
         long sentAt = question.record().sentAt;
@@ -60,9 +62,14 @@ record PlayerRound(
         return record.replyReadAt - Math.min(question.record().sentAt, record.promptReadAt - record.elapsedUs);
     }
 
+    /** Returns for how much of the last reconnect allowance before the ruling the generator held the player's dials. */
+    long computeDialLagMicros() {
+        return player.sumDialWaitMicros(question.closedAt() - RECONNECT_ALLOWANCE_MICROS, question.closedAt());
+    }
+
     String describeFailure(String text) {
         return ("room %s question %d player %s (%s, %s, %d connections): %s; reported_us=%d true_us=%d reply=%s status=%s"
-                        + " close_reason=%s injected_us=%d+%d generator_lag_us=%d+%d;"
+                        + " close_reason=%s injected_us=%d+%d generator_lag_us=%d+%d dial_lag_us=%d;"
                         + " ms after the question: prompt read %s, answer written %s,"
                         + " reply read %s, room's first ruling %s, interruptions %s")
                 .formatted(
@@ -82,6 +89,7 @@ record PlayerRound(
                         record.uplinkDelayUs,
                         record.promptReadLagUs,
                         record.writeLagUs,
+                        computeDialLagMicros(),
                         formatTime(record.promptReadAt),
                         formatTime(record.writtenAt),
                         formatTime(record.replyReadAt),

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 final class PlayerRecorder implements LinkObserver {
     private static final long INFLATE_RTT_MICROS = 700_000;
     private static final long READ_BACKLOG_MICROS = 250_000;
+    private static final long MIN_RECORDED_DIAL_WAIT_MICROS = 250_000;
     private static final int MAX_AWAITED_SEAT_REFUSAL_COUNT = 10;
 
     private final PlayerRecord player;
@@ -93,7 +94,14 @@ final class PlayerRecorder implements LinkObserver {
 
     @Override
     public void scheduleDial(BooleanSupplier dial) {
-        loop.getPollStrategy().queueDial(dial);
+        long dueAt = loop.getTimeMicros();
+        loop.getPollStrategy().queueDial(() -> {
+            long dialedAt = RunClock.getTimeMicros();
+            if (connectStartedAt != 0 && dialedAt - dueAt >= MIN_RECORDED_DIAL_WAIT_MICROS) {
+                player.recordDialWait(Math.max(dueAt, connectStartedAt), dialedAt);
+            }
+            return dial.getAsBoolean();
+        });
     }
 
     @Override

@@ -44,6 +44,11 @@ public final class PlayerRecord {
     public List<String> protocolErrors = new ArrayList<>(0);
     public List<Interruption> interruptions = new ArrayList<>(0);
 
+    public record DialWait(long startAt, long endAt) {}
+
+    /** The disjoint intervals, in order, in which the generator held a dial of this player while it had no connection. */
+    public List<DialWait> dialWaits = new ArrayList<>(0);
+
     /** In the order of their first frame. */
     public List<RoundRecord> rounds = new ArrayList<>();
 
@@ -67,6 +72,21 @@ public final class PlayerRecord {
             rounds.add(record);
         }
         return record;
+    }
+
+    /** Call in the order of {@code endAt}. */
+    public void recordDialWait(long startAt, long endAt) {
+        long mergedStartAt = startAt;
+        while (!dialWaits.isEmpty() && dialWaits.getLast().endAt() >= mergedStartAt) {
+            mergedStartAt = Math.min(mergedStartAt, dialWaits.removeLast().startAt());
+        }
+        dialWaits.add(new DialWait(mergedStartAt, endAt));
+    }
+
+    public long sumDialWaitMicros(long fromAt, long toAt) {
+        return dialWaits.stream()
+                .mapToLong(wait -> Math.max(0, Math.min(toAt, wait.endAt()) - Math.max(fromAt, wait.startAt())))
+                .sum();
     }
 
     /** Records a stall that is no service fault. */

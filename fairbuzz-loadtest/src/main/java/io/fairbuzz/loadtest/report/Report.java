@@ -92,6 +92,10 @@ public record Report(ObjectNode json) {
         if (json.at("/generator_display_lag_ms/p99").asDouble() > MAX_VALID_GENERATOR_LAG_MILLIS) {
             lines.add("Warning: generator_display_lag_ms exceeds 10 ms at p99, which raises the server's allowances.");
         }
+        if (json.path("refused_after_dial_lag").asLong() > 0) {
+            lines.add("The generator delayed the reconnects of refused players, and needs more CPU: "
+                    + formatFields("refused_after_dial_lag", "eligible_refused"));
+        }
         if (json.path("refused_after_generator_lag").asLong() > 0) {
             lines.add("Inconclusive: answers were refused after the generator itself delayed them. It needs more CPU.");
         }

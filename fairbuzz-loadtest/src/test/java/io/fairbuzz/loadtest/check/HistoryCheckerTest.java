@@ -269,6 +269,28 @@ class HistoryCheckerTest {
         assertThat(findings.hasFailure()).isTrue();
     }
 
+    /** Two dials wait together for {@code waitMillis}, until {@code leadMillis} before the ruling. */
+    @ParameterizedTest
+    @CsvSource({
+        "late, 1001, 0, 1",
+        "late, 1000, 0, 0",
+        "late, 5000, 7200, 0",
+        "late, 5000, -4000, 0",
+        "exceeds_round_trip, 5000, 0, 0"
+    })
+    void dialLagBeforeTheRulingIsReportedAndExemptsNothing(
+            String reason, long waitMillis, long leadMillis, int expectedCount) {
+        long dialedAt = fixture.getRound("b").rulingReadAt - leadMillis * 1000;
+        fixture.getPlayer("a").recordDialWait(dialedAt - waitMillis * 1000, dialedAt - 1);
+        fixture.getPlayer("a").recordDialWait(dialedAt - waitMillis * 500, dialedAt);
+        fixture.getRound("a").reply = reason;
+        fixture.publishRuling("b", "c");
+        Findings findings = checkHistory("");
+        assertThat(findings.sumCounts(Counter.REFUSED_AFTER_DIAL_LAG)).isEqualTo(expectedCount);
+        assertThat(findings.sumCounts(Counter.ELIGIBLE_REFUSED)).isOne();
+        assertThat(findings.wrongWinnerCount).isOne();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "CLOSE, 900000, 1, 1",
