@@ -140,6 +140,8 @@ final class FirstPrompts {
         if (mark.delayMicros() >= MIN_LOGGED_DELAY_MICROS
                 && environment.getProtocolVersion() >= mark.getProtocolVersion()) {
             pipeline.proposeRecord(mark);
+            // Without this record, a successor counts the delay as unexplained.
+            pipeline.requestPacedCommit();
         }
     }
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.timing.AnswerContext;
 import io.fairbuzz.core.timing.AnswerTiming;
 import io.fairbuzz.core.timing.QuestionAge;
+import io.fairbuzz.core.timing.ReactionBounds;
 import io.fairbuzz.core.timing.RemoteReading;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -79,15 +81,20 @@ class InheritedAgeTest {
         assertThat(replacement.frames).contains(expectedReply);
     }
 
-    /** The gateway's clock gains 0.1% while it holds the answer, which leaves 240 ms of the question's age of 300 ms. */
-    @Test
-    void driftDuringALongHoldRefusesNoAnswer() {
-        var context = new AnswerContext(60_300_000, 60_060_000, RemoteReading.NONE, true, 0, Long.MAX_VALUE, 4);
+    /** The gateway's clock gains or loses 0.1% while it holds, for 60 s, an answer that arrived 300 ms after the opening. */
+    @ParameterizedTest
+    @CsvSource({"60060000, 179, 300", "59940000, 300, 419"})
+    void driftDuringALongHoldRefusesNoAnswer(long heldMicros, long expectedMinMillis, long expectedMaxMillis) {
+        var context = new AnswerContext(60_300_000, heldMicros, RemoteReading.NONE, true, 0, Long.MAX_VALUE, 4);
+        var settings = new QuestionSettings("1", 600_000, 0, null, null, List.of(), "00");
 
         AnswerEvidence evidence = AnswerTiming.UNMEASURED.toEvidence(
                 290_000, QuestionAge.createInherited(0L, 0, true), context, true, false);
 
-        assertThat(evidence.maxRoundTripMicros()).isBetween(300_000L, 301_000L);
+        assertThat(ReactionBounds.findViolation(290_000, evidence, settings, 3_000_000))
+                .isNull();
+        assertThat(evidence.minRoundTripMicros() / 1000).isEqualTo(expectedMinMillis);
+        assertThat(evidence.maxRoundTripMicros() / 1000).isEqualTo(expectedMaxMillis);
     }
 
     @Test
@@ -125,7 +132,26 @@ class InheritedAgeTest {
     }
 
     @Test
-    void timeFromAForgottenConnectionIsAcceptedByAPrimaryThatHadLagged() {
+    void failoverJustAfterASlowOpeningAddsNoUnexplainedDelay() {
+        shard.commitsHeld = true;
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(400);
+        shard.commitsHeld = false;
+        shard.advanceMillis(5);
+        shard.failOver();
+        shard.advanceMillis(490);
+
+        shard.joinPlayer(shard.gatewayB, "player").sendAnswer(500);
+        shard.advanceMillis(50);
+
+        assertThat(shard.getAnswer(1, "player").judged().evidence().unexplainedDelayMillis())
+                .isLessThan(10);
+    }
+
+    /** The question's age is 1,300 ms, of which the new primary can prove 600. */
+    @ParameterizedTest
+    @CsvSource({"1200, receipt 1200", "1300, receipt 1300", "1350, refusal EXCEEDS_ROUND_TRIP"})
+    void timeFromAForgottenConnectionIsAcceptedByAPrimaryThatHadLagged(int reactionMillis, String expectedReply) {
         shard.protocolVersion = 3; // No gateway reports the age.
         shard.followerLagMillis = 700;
         shard.gatewayA.promptsHeld = true;
@@ -136,11 +162,11 @@ class InheritedAgeTest {
         shard.advanceMillis(100);
         shard.failOver();
         shard.advanceMillis(400);
-        // The player had the prompt 100 ms after the opening, on a connection that only the earlier primary knew.
-        original.sendAnswer(1200);
+        // The player had the prompt from the opening, on a connection that only the earlier primary knew.
+        original.sendAnswer(reactionMillis);
         shard.advanceMillis(50);
 
-        assertThat(original.frames).contains("receipt 1200");
+        assertThat(original.frames).contains(expectedReply);
     }
 
     @Test
