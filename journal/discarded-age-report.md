@@ -10,7 +10,7 @@
 - **Test:** `AgeExchangeTest.laggingReplicaPassesOnAReportedAge`, `InheritedAgeTest.ageSurvivesASnapshotInstallation`.
 - **Cost:** One map entry for each such question.
 
-## Still open
+## An opening inside a snapshot
 
 In seed 92018309, one of 30,000 with only restarts and slow disks or networks, two replicas failed within 0.1 s of the opening's commit. The
 third had not heard of it. One of the two came back with the opening inside its snapshot, and the other with an empty disk, so no
@@ -18,7 +18,13 @@ log held its clock readings. The answer counted, flagged `unverified_round_trip`
 
 In seed 99055868, four of five replicas restarted while the fifth was recovering from an empty disk. It got the opening 12 s late, in a snapshot.
 
-Keeping reported ages cannot help, because a replica asks for none while it knows of no open question. A fix needs a reading in each stored question, and a message that asks a lagging
-replica to convert it. That change of the stored format was not attempted. `AgeExchangeTest` has the expected failure.
+- **Fix:** From protocol version 4, a snapshot holds the readings that were logged ahead of each open question. A replica converts them
+  when it installs the snapshot, and whenever a reply relates its clock to another. So the replica that kept its clock only has to reply.
+- **Not chosen:** A new log record, which every opening would pay for. The readings have a key of their own that no digest or
+  backup covers, so no record's effect changes.
+- **Test:** `AgeExchangeTest.replicaThatGotTheOpeningOnlyInASnapshotReportsItsAge` and `restartedReplicaConvertsAReadingOfItsSnapshot`.
+  With only this change, both seeds pass on their own commits, and their traces are equal until a new primary resumes the question.
+- **Cost:** A room ID and one reading of each replica for each open question, in memory and in a snapshot.
+- **Remains:** A snapshot from before the end of the upgrade from 0.3.0 has no readings.
 
 Stress seed 83030395 had the same symptom after two restarts within 0.5 s of the opening, which fits either cause.

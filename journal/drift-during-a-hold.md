@@ -7,5 +7,5 @@
 - **Cause:** The primary subtracts the hold, on the gateway's clock, from the age on its own. The tolerance grows only with the
   difference. The removed margin had hidden this for reported ages, but not for logged ones.
 - **Fix:** The upper bound subtracts 0.1% less, and the lower bound 0.1% more.
-- **Test:** `InheritedAgeTest.driftDuringALongHoldRefusesNoAnswer`.
+- **Test:** `InheritedAgeTest.driftDuringALongHoldRefusesNoAnswer`, which fails without either margin.
 - **Cost:** Such an answer has 1 ms more unexplained delay for each second of the hold.

@@ -11,5 +11,7 @@
   the new primary heard of the commit, which can precede a paused primary's fan-out.
 - **Test:** `InheritedAgeTest.roundTripAfterAFailoverOmitsASlowCommit`, `LateFirstPromptTest.firstPromptBoundsItsSessionAfterAFailover`.
 - **Cost:** One record for each opening that takes 25 ms or more, and for each player who returns to a question without its prompt.
-- **Remains:** A primary that fails within about 100 ms of the fan-out has not committed the record. No order avoids that: a record
+- **Later:** The record waited 100 ms for others to share its entry. It now leaves with the prompts, or within 30 ms on a busy shard, at the
+  cost of up to one entry for each slow opening (`InheritedAgeTest.failoverJustAfterASlowOpeningAddsNoUnexplainedDelay`).
+- **Remains:** A primary can fail before a follower has the record (`KnownFlagIssuesTest`). No order avoids that: a record
   that commits before the prompts cannot state how long its own commit took. A replica that got the record in a snapshot lacks it too.

@@ -35,7 +35,7 @@ unchanged generator lost nothing.
 
 ## What this does not show
 
-- The run with the wrong winners had no trace. Its cause is inferred from the three repetitions.
-- Loopback drops no packets, unlike the networks of the runs on 16 servers and 1,000 nodes. Those were not repeated.
+- The run with the wrong winners had no trace. A [later one](dial-backlog.md) has.
+- Loopback drops no packets, unlike the networks of the runs on 16 servers and 1,000 nodes. Those were not repeated, but [loss was emulated](packet-loss.md).
 - The unflagged wins on 100 nodes did not recur, so their cause remains unproved.
 - Sustained overload costs winners: 4% of the questions of 26,000 players on one core ended at the time limit.

@@ -106,7 +106,7 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
 | 72,000,000 | 100,000 | cd65717a | None | 72060828 ([a discarded age](discarded-age-report.md)), 72082382 |
 | 90,000,000 | 35,000, stopped | c88d0081 | One room of up to 4; faults at most 8 s apart | 0 |
 | 91,000,000 | 20,000 | c88d0081 | Rooms of up to 7; faults at most 3 s apart | 91009207 |
-| 92,000,000 | 30,000 | c88d0081 | One room; only restarts, slow disks and a slow network | 92018309 ([open](discarded-age-report.md#still-open)) |
+| 92,000,000 | 30,000 | c88d0081 | One room; only restarts, slow disks and a slow network | 92018309 ([a snapshot](discarded-age-report.md#an-opening-inside-a-snapshot)) |
 | 93,000,000 | 25,000 | About 07847ef5 | Rooms of up to 7; faults at most 3 s apart | 0 |
 | 95,000,000 | 50,000, stopped | 79a9346f | None | 95048528, and 95053585 just after |
 | 96,000,000 | 25,000, stopped | 79a9346f | One room of up to 4; faults at most 8 s apart | 0 |
@@ -115,7 +115,7 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
 | 98,000,000 | 6,000 | 79a9346f | The same | 11 |
 | 98,100,000 | 5,000, stopped | About a1a74cb8 | The same | 0 |
 | 98,200,000 | 15,000 | About a1a74cb8 | The same, with one room of up to 4 | 0 |
-| 99,000,000 | 100,000 | The core of a1a74cb8 | None | 99055868 ([open](discarded-age-report.md#still-open)) |
+| 99,000,000 | 100,000 | The core of a1a74cb8 | None | 99055868 ([a snapshot](discarded-age-report.md#an-opening-inside-a-snapshot)) |
 
 72082382 was an error of the check. A paused gateway wrote one ruling and paused again, and the player left before it wrote the next.
 The check took the first frame for proof of a working path. It now treats it like a delayed prompt; with only that change, the seed passes.
