@@ -150,7 +150,12 @@ public final class Node implements AutoCloseable {
         ClusterIdentity identity =
                 new ClusterIdentity(config.dataDirectory(), config.nodeId(), transport::setClusterId);
         if (directoryLock.getFormat() < 2) {
-            identity.migrateFromFormat1();
+            try {
+                identity.migrateFromFormat1();
+            } catch (IOException exception) {
+                FatalError.halt(
+                        "cannot migrate " + config.dataDirectory() + " to stored format 2: " + exception, exception);
+            }
             directoryLock.raiseFormat(2);
         }
         // Until the cluster writes a protocol version, the earlier release can still take the directory back.

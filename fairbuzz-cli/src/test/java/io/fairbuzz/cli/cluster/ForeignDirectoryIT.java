@@ -40,4 +40,18 @@ class ForeignDirectoryIT extends ClusterFixture {
             assertThat(first.awaitRuling(ruling.roomId(), 1).join()).isEqualTo(ruling);
         }
     }
+
+    @Test
+    void diskErrorInTheMigrationOfFormat1ExitsWithCode70() throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1));
+        cluster.killNode("n1");
+        Path data = directory.resolve("n1/data");
+        Directories.deleteRecursively(data);
+        Files.createFile(Files.createDirectories(data.resolve("control")).resolve("log"));
+
+        cluster.restartNode("n1");
+
+        assertThatThrownBy(() -> cluster.waitUntilReady("n1")).hasMessageContaining("exited with code 70");
+        assertThat(cluster.getLogFile("n1")).content().contains("cannot migrate");
+    }
 }
