@@ -75,19 +75,23 @@ public final class RoomEraser implements AutoCloseable {
         executor.shutdownNow();
     }
 
-    private long countPendingReplicas() {
-        return cluster.getShardIds().stream().filter(this::isPending).count();
+    private double countPendingReplicas() {
+        try {
+            return host.listStoredShards().stream().filter(this::isPending).count();
+        } catch (IOException exception) {
+            LOGGER.warn("Cannot list the stored replicas: {}", exception.toString());
+            return Double.NaN;
+        }
     }
 
-    /** A replica that has not caught up, as each scrape first asks it to, may lack a deletion. */
+    /** A replica that does not run or has not caught up, as each scrape first asks it to, may lack a deletion. */
     private boolean isPending(int shard) {
         HostedReplica hosted = host.findReplica(shard);
-        return hosted != null
-                && (!hosted.hasCaughtUp()
-                        || !hosted.archive.getRooms().listPendingErasures(1).isEmpty()
-                        || hosted.archive.getPlayerErasures().hasPendingWork()
-                        || replacedSnapshots.getOrDefault(shard, List.of()).stream()
-                                .anyMatch(Files::exists));
+        return hosted == null
+                || !hosted.hasCaughtUp()
+                || !hosted.archive.getRooms().listPendingErasures(1).isEmpty()
+                || hosted.archive.getPlayerErasures().hasPendingWork()
+                || replacedSnapshots.getOrDefault(shard, List.of()).stream().anyMatch(Files::exists);
     }
 
     private void pollReplicas() {
