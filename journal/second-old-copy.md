@@ -4,5 +4,6 @@
 - **Symptom.** A partitioned node started from an old copy, and then from [one with a single member](old-copy-of-sole-member.md). It ruled a published question again.
 - **Cause.** `ReplicaWatermark.verifyDisk` cleared the term and position at the first start, so the second disk was behind nothing.
 - **Fix.** Within one cluster, the file keeps both until the replica is admitted. The members' reports then replace them.
-- **Not tested.** A start with an empty disk in between. By reading, it can delete the watermarks as orphans, which equals a reboot.
-- **Test.** `ReplicaRecoveryTest.oldDiskOfASoleMemberIsRefusedAfterAStartFromAnotherOldDisk`. On real processes, the node now exits with the reason.
+- **An empty disk in between** deleted the watermarks as orphans, which equals a reboot. A node now keeps its own, at 4 KiB for each replica that it has had since
+  the boot (`ReplicaFilesTest`).
+- **Test.** `ReplicaRecoveryTest.oldDiskOfASoleMemberIsRefusedAfterAStartFromAnotherOldDisk`.

@@ -123,7 +123,9 @@ public final class RaftReplicationService implements ReplicationService {
         try {
             Path realDirectory = DurableFiles.createDirectories(directory);
             if (replicas.isEmpty()) {
-                context.blockingExecutor().execute(() -> WatermarkFile.deleteOrphans(realDirectory));
+                context.blockingExecutor()
+                        .execute(() ->
+                                WatermarkFile.deleteOrphans(context.transport().getLocalNodeId(), realDirectory));
             }
             RaftReplica replica = new RaftReplica(
                     context,

@@ -76,26 +76,36 @@ final class WatermarkFile {
     }
 
     static Path findPath(String nodeId, Path replicaDirectory) throws IOException {
-        String key = nodeId + ":" + replicaDirectory.toAbsolutePath();
-        return createPrivateDirectory(replicaDirectory)
-                .resolve(UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)) + "-v1");
+        return createPrivateDirectory(replicaDirectory).resolve(getFileName(nodeId, replicaDirectory));
     }
 
-    /** Deletes the files of the user who owns {@code replicaDirectory} whose replicas no longer exist. */
-    static void deleteOrphans(Path replicaDirectory) {
+    private static String getFileName(String nodeId, Path replicaDirectory) {
+        String key = nodeId + ":" + replicaDirectory.toAbsolutePath();
+        return UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)) + "-v1";
+    }
+
+    /** Deletes the files of the user who owns {@code replicaDirectory} whose replicas no longer exist. Keeps those of {@code nodeId}, whose disk may be replaced again. */
+    static void deleteOrphans(String nodeId, Path replicaDirectory) {
         try {
             Instant maxModificationTime = Instant.now().minus(MIN_ORPHAN_AGE);
             for (Path path : Directories.listFiles(createPrivateDirectory(replicaDirectory))) {
-                if (Files.getLastModifiedTime(path).toInstant().isBefore(maxModificationTime)) {
-                    Body body = decodeBody(Files.readAllBytes(path));
-                    if (body == null || Files.notExists(Path.of(body.replicaDirectory()))) {
-                        Files.deleteIfExists(path);
-                    }
+                if (Files.getLastModifiedTime(path).toInstant().isBefore(maxModificationTime)
+                        && isOrphan(path, nodeId)) {
+                    Files.deleteIfExists(path);
                 }
             }
         } catch (IOException | UnsupportedOperationException e) {
             LOG.debug("Cannot delete the watermarks of deleted replicas", e);
         }
+    }
+
+    static boolean isOrphan(Path path, String localNodeId) throws IOException {
+        Body body = decodeBody(Files.readAllBytes(path));
+        if (body == null) {
+            return true;
+        }
+        Path directory = Path.of(body.replicaDirectory());
+        return Files.notExists(directory) && !path.endsWith(getFileName(localNodeId, directory));
     }
 
     Content getPreviousContent() {

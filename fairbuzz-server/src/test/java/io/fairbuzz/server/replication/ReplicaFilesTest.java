@@ -100,4 +100,20 @@ class ReplicaFilesTest {
         TestGroup.waitUntil("the error is reported", () -> !group.fatalErrors.isEmpty());
         assertThat(group.getReplica("b").stateMachine().loadedSnapshot).isFalse();
     }
+
+    @Test
+    void startWithAnEmptyDiskKeepsTheWatermarksOfTheNodesOtherReplicas() throws IOException {
+        Path replicaDirectory = Files.createDirectory(directory.resolve("shard"));
+        List<Path> paths =
+                List.of(WatermarkFile.findPath("a", replicaDirectory), WatermarkFile.findPath("b", replicaDirectory));
+        for (String nodeId : List.of("a", "b")) {
+            WatermarkFile file = new WatermarkFile(nodeId, replicaDirectory);
+            file.writeContent(WatermarkFile.Content.EMPTY);
+            file.close();
+        }
+        Files.delete(replicaDirectory);
+
+        assertThat(WatermarkFile.isOrphan(paths.getFirst(), "a")).isFalse();
+        assertThat(WatermarkFile.isOrphan(paths.getLast(), "a")).isTrue();
+    }
 }
