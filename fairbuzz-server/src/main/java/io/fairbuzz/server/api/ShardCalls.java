@@ -126,10 +126,11 @@ final class ShardCalls {
         return callShard(shard, request, ErrorCode.FEED_NOT_FOUND, "shard=" + shard);
     }
 
-    /** Returns the IDs of all shards that existed at the time of the call, which the cached map alone may lack. */
+    /** Returns the IDs of all shards that could hold a room at the time of the call, which the cached map alone may lack. */
     CompletableFuture<List<Integer>> listShardIds() {
         return admin.confirmMap().handle((_, failure) -> {
-            List<Integer> shardIds = cluster.getShardIds();
+            List<Integer> shardIds =
+                    cluster.getShardIds().stream().filter(cluster::isPermanent).toList();
             if (failure != null || shardIds.isEmpty()) {
                 throw new ApiException(
                         ErrorCode.UNAVAILABLE,

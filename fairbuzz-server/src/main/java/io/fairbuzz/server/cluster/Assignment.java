@@ -35,6 +35,11 @@ record Assignment(
         return shard == CONTROL_GROUP;
     }
 
+    /** Returns false for a new shard, which is removed if a replica is lost before it forms. */
+    boolean isPermanent() {
+        return formed || readOnly;
+    }
+
     /** Returns the membership that the group's leader must establish. */
     List<String> getTarget() {
         return move == null ? replicas : move.target();

@@ -18,6 +18,9 @@ public interface ClusterView {
     /** Returns the shards that take new rooms, at most one for each leader. */
     List<Integer> getShardIdsForNewRooms();
 
+    /** Returns false if {@code shard} is unknown, or has yet to form: it then has no room, and may still be removed. */
+    boolean isPermanent(int shard);
+
     /** Returns whether {@code shard} predates a restore, and so must refuse every write. It need not exist. */
     boolean isReadOnly(int shard);
 

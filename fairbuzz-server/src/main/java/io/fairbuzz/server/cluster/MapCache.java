@@ -127,6 +127,12 @@ public final class MapCache implements ClusterView {
     }
 
     @Override
+    public boolean isPermanent(int shard) {
+        Assignment assignment = map.findAssignment(shard);
+        return assignment != null && assignment.isPermanent();
+    }
+
+    @Override
     public boolean isReadOnly(int shard) {
         ClusterMap current = map;
         return shard < (current.version == 0 ? firstShardId : current.firstWritableShardId);

@@ -87,9 +87,7 @@ final class ReplicaPlacer {
      */
     void repairGroups(Set<String> lostNodeIds, Predicate<Assignment> hasLeader) {
         for (Assignment assignment : map.listAssignments()) {
-            if (!assignment.formed()
-                    && !assignment.readOnly()
-                    && !Collections.disjoint(assignment.replicas(), lostNodeIds)) {
+            if (!assignment.isPermanent() && !Collections.disjoint(assignment.replicas(), lostNodeIds)) {
                 // It needs all its members to form, and has no rooms. A new shard replaces it.
                 countAssignment(assignment, -1);
                 map.assignments.remove(assignment.shard());

@@ -34,6 +34,11 @@ public class StaticCluster implements ClusterAdmin {
                 Assignment.createUnformed(shard, replicas, false).withFormed()));
     }
 
+    /** Adds a shard that has not had a leader yet. */
+    public final void addUnformedShard(int shard, List<String> replicas) {
+        editMap(map -> map.putAssignment(Assignment.createUnformed(shard, replicas, false)));
+    }
+
     @Override
     public CompletableFuture<Void> confirmMap() {
         return CompletableFuture.completedFuture(null);

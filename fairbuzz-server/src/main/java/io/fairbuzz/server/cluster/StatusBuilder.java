@@ -48,7 +48,7 @@ final class StatusBuilder {
         List<ShardStatus> shards = new ArrayList<>();
         for (Assignment assignment : map.getAssignments()) {
             ShardStatus status = builder.describeGroup(assignment);
-            if (!assignment.isControlGroup()) {
+            if (!assignment.isControlGroup() && !builder.isUnableToForm(assignment)) {
                 builder.countShard(status);
                 shards.add(status);
             }
@@ -59,9 +59,8 @@ final class StatusBuilder {
                 .filter(shard -> shard.state().equals("unavailable"))
                 .count();
         if (unavailableCount > 0) {
-            builder.risks.addFirst(
-                    "Questions cannot run in the rooms of %d of %d shards, which lack a leader or a majority of their replicas."
-                            .formatted(unavailableCount, writableShards.size()));
+            builder.risks.addFirst("Questions cannot run in the rooms of %d of %d shards."
+                    .formatted(unavailableCount, writableShards.size()));
         }
         return new ClusterStatus(
                 map.clusterId,
@@ -183,6 +182,12 @@ final class StatusBuilder {
     /** Returns whether the node is known not to respond. One that is shutting down still does. */
     private boolean isSilent(String nodeId) {
         return heartbeats.findHeartbeat(nodeId) == null && !"unknown".equals(findAbsenceState(nodeId));
+    }
+
+    /** Such a shard has no room, so it appears only as a risk, and no backup waits for it. */
+    private boolean isUnableToForm(Assignment assignment) {
+        return !assignment.isPermanent()
+                && assignment.replicas().stream().anyMatch(nodeId -> isSilent(nodeId) || !map.isLive(nodeId));
     }
 
     private ShardStatus describeGroup(Assignment assignment) {

@@ -29,6 +29,17 @@ class PlacementTest {
     }
 
     @Test
+    void listsNoShardThatMayStillBeRemoved() {
+        cluster.addUnformedShard(8, List.of("n0", "n1", "n2"));
+
+        assertThat(new ShardCalls(null, cluster.getView(), cluster)
+                        .listShardIds()
+                        .join())
+                .hasSize(8)
+                .doesNotContain(8);
+    }
+
+    @Test
     void sendsASmallRoomToItsLeaderWithVaryingFallbacks() {
         List<List<String>> endpoints = Stream.generate(
                         () -> selector.selectEndpoints(RoomIds.createRoomId(1, random), 61))

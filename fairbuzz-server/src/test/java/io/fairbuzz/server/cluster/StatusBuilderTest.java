@@ -85,11 +85,28 @@ class StatusBuilderTest {
                 .filteredOn(risk -> risk.contains("until the upgrade"))
                 .hasSize(3);
 
+        assertThat(cluster.getStatus().risks()).noneMatch(risk -> risk.contains("leader"));
+
         cluster.protocolVersions.replaceAll((_, _) -> 4);
         cluster.runSeconds(1);
 
         assertThat(cluster.getStatus().shards()).map(ShardStatus::state).containsOnly("healthy");
         assertThat(cluster.getStatus().risks()).isEmpty();
+    }
+
+    @Test
+    void newShardThatCannotFormIsOnlyARisk() {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        cluster.addNodes(1, Integer.MAX_VALUE, 1);
+        while (cluster.map.findAssignment(3) == null) {
+            cluster.runSeconds(1);
+        }
+        cluster.runningNodes.remove("n4");
+        cluster.runSeconds(10);
+
+        assertThat(cluster.getStatus().shards()).map(ShardStatus::shard).containsExactly(0, 1, 2);
+        assertThat(cluster.getStatus().questionsCanRun()).isTrue();
+        assertThat(cluster.getStatus().risks()).anyMatch(risk -> risk.startsWith("Shard 3 has no leader"));
     }
 
     private ClusterStatus probeCluster(PlannerFixture cluster, HeartbeatTable knownHeartbeats, String... deadNodeIds) {
