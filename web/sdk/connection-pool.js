@@ -84,6 +84,8 @@ export class ConnectionPool {
   }, CHECK_INTERVAL_MS);
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #dialTimer;
+  /** @type {(() => boolean) | undefined} */
+  #isSuspended;
 
   /**
    * @param {EndpointList} endpoints
@@ -98,13 +100,9 @@ export class ConnectionPool {
     this.#listener = listener;
     watchNetworkChanges(() => this.#reconnect(), this.#abortController.signal);
     // If the page returns from the back/forward cache, the next check reconnects.
-    globalThis.addEventListener?.(
-      'pagehide',
-      () => this.#closeConnections(() => true, CLOSE_CODE_SESSION_ENDED, 'unload'),
-      {
-        signal: this.#abortController.signal,
-      },
-    );
+    globalThis.addEventListener?.('pagehide', () => this.#closeForUnload(), {
+      signal: this.#abortController.signal,
+    });
     this.#applyPolicy();
   }
 
@@ -129,6 +127,19 @@ export class ConnectionPool {
     this.#setState(state);
   }
 
+  /**
+   * Closes the connections as an unload does, so that an open question awaits the next page.
+   * @param {() => boolean} isSuspended No connection is opened until it first returns false.
+   */
+  suspendConnections(isSuspended) {
+    this.#isSuspended = isSuspended;
+    this.#closeForUnload();
+  }
+
+  #closeForUnload() {
+    this.#closeConnections(() => true, CLOSE_CODE_SESSION_ENDED, 'unload');
+  }
+
   #reconnect() {
     const [current] = this.#listHealthyConnections();
     if (current) this.#endpoints.moveToFront(current.endpoint);
@@ -142,6 +153,7 @@ export class ConnectionPool {
   #applyPolicy() {
     if (this.state === 'connecting' && this.#listener.isReplaced()) this.stop('replaced');
     if (this.isStopped) return;
+    if (!this.#isSuspended?.()) this.#isSuspended = undefined;
     const healthyCount = this.#listHealthyConnections().length;
     if (healthyCount === 0 && !this.#isRecovering) {
       this.#isRecovering = true;
@@ -204,6 +216,8 @@ export class ConnectionPool {
     clearTimeout(this.#dialTimer);
     if (dueEndpoint && this.#listener.isReplaced()) {
       this.stop('replaced');
+    } else if (this.#isSuspended) {
+      return;
     } else if (dueEndpoint) {
       this.#dialEndpoint(dueEndpoint);
       this.#dialDueEndpoint();

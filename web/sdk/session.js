@@ -53,6 +53,7 @@ export class Session {
   #store;
   /** @type {PromptCheckpoint | undefined} A spectator has none. */
   #checkpoint;
+  #hasLaterStart;
   #isWelcomed = false;
   /** @type {Round | undefined} */
   round;
@@ -78,6 +79,7 @@ export class Session {
       (message) => this.#pool.send(message),
     );
     const hasLaterStart = recordSessionStart(getToken(), this.#sessionId);
+    this.#hasLaterStart = hasLaterStart;
     if (!isSpectatorToken(getToken())) this.#checkpoint = new PromptCheckpoint(this.#sessionId, hasLaterStart);
     this.#pool = new ConnectionPool(
       endpoints,
@@ -207,6 +209,12 @@ export class Session {
       return;
     }
     this.round?.close();
+    // The player is watching a newer tab connect, so this one must neither start the time nor pass.
+    const isBehindNewerTab = () => document.hidden && this.#hasLaterStart();
+    if (isBehindNewerTab()) {
+      this.#pool.suspendConnections(isBehindNewerTab);
+      return;
+    }
     const delivery = { earlierDeliveries: listEarlierDeliveries(prompt), joinStopwatch };
     const round = new Round(prompt, delivery, this.#store?.loadRound(), {
       onDisplay: () => {

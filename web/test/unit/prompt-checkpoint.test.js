@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { test } from 'node:test';
+import { joinRoom } from '../../sdk/index.js';
 import { hashSessionId } from '../../sdk/session-hash.js';
 import { FakeBrowser } from './fake-browser.js';
 
@@ -134,3 +135,62 @@ test('a tab continues from a display in the tab that it has just replaced', (con
   player.answer(browser.createInputEvent());
   assert.equal(events.answer[0].reaction_us, 0);
 });
+
+/**
+ * Delivers question 1 to a tab after a second tab has started to connect.
+ * @param {FakeBrowser} browser
+ * @param {boolean} hidden Whether the first tab is hidden.
+ */
+function promptFollowedTab(browser, hidden) {
+  const oldTab = browser.joinPlayer({ token: TOKEN });
+  browser.document.hidden = hidden;
+  const newPlayer = joinRoom({ token: TOKEN, endpoints: ['ws://new.test/v1/play'] });
+  const newSocket = browser.getLastSocket();
+  browser.window.dispatchEvent(new Event('storage'));
+  oldTab.socket.deliverPrompt({ answer_window_ms: 1000 });
+  browser.renderFrame();
+  browser.advanceTime(2000);
+  return { oldTab, newPlayer, newSocket };
+}
+
+test('a hidden tab leaves a prompt to a newer tab that is still connecting', (context) => {
+  const browser = new FakeBrowser(context);
+  const { oldTab, newPlayer, newSocket } = promptFollowedTab(browser, true);
+  assert.deepEqual([oldTab.events.prompt, oldTab.socket.getSent('pass')], [[], []]);
+  assert.deepEqual([oldTab.socket.clientCloseCode, oldTab.socket.clientCloseReason], [4005, 'unload']);
+
+  newSocket.acceptJoin().deliverPrompt({ elapsed_us: ELAPSED_US, earlier_sessions: [getSessionHash(oldTab)] });
+  browser.advanceTime(300);
+  newPlayer.answer(browser.createInputEvent());
+
+  assert.equal(newSocket.getSent('answer')[0].reaction_us, 300_000);
+  assert.equal(oldTab.player.state, 'replaced');
+  assert.equal(browser.sockets.filter(({ url }) => url !== newSocket.url).length, 1);
+});
+
+test('a tab that left a prompt to a newer tab takes it once it is visible again', (context) => {
+  const browser = new FakeBrowser(context);
+  const { oldTab, newPlayer } = promptFollowedTab(browser, true);
+  newPlayer.close();
+  browser.document.hidden = false;
+  browser.advanceTime(100);
+  browser.getLastSocket().acceptJoin().deliverPrompt();
+  browser.renderFrame();
+  oldTab.player.answer(browser.createInputEvent());
+  assert.equal(oldTab.events.answer[0].reaction_us, 0);
+});
+
+test('a visible tab takes a prompt while a newer tab is connecting', (context) => {
+  assert.equal(promptFollowedTab(new FakeBrowser(context), false).oldTab.events.prompt.length, 1);
+});
+
+test(
+  'a hidden tab leaves a prompt to a newer tab that is still downloading',
+  { todo: 'no script of the newer tab has run' },
+  (context) => {
+    const browser = new FakeBrowser(context);
+    const oldTab = browser.joinPlayer({ token: TOKEN });
+    for (const step of ['is hidden', 'gets question 1', 'waits 700 ms']) STEPS[step](browser, oldTab);
+    assert.equal(measureResumedUs(browser, { earlier_sessions: [getSessionHash(oldTab)] }), 0);
+  },
+);

@@ -1,0 +1,12 @@
+# A hidden tab took the prompt from a newer one
+
+- **Found by** a model tester of the pages, in Chromium, without any fault.
+- **Symptom.** A player on an 800 ms link opened her invitation again, 1.5 s before a question. She pressed 300 ms after her only display, and was ranked
+  with 2,531 ms. In buzzer mode the hidden tab had passed for her. A slower player won, verified.
+- **Cause.** The old tab holds the seat until the new one has joined, and a hidden tab is timed from the prompt's arrival.
+- **Fix.** A hidden tab that knows of a later session takes no new prompt. It closes its connections as an unload does, so the question awaits the
+  new tab, whose time starts at 0. It reconnects if it becomes visible before it is replaced, so a tab that never joins cannot end it.
+- **Cost.** Such a win is unverified, as after a reload. If the new tab never joins, one question waits as for a reload.
+- **Still open.** The prompt can arrive while the new page is still downloading. No script of that page has run, so the old tab cannot tell this from
+  any other time that it is hidden. Deferring every hidden tab's prompt would break the documented timing, and hold a room for each player who looks away.
+- **Test.** The last tests of `prompt-checkpoint.test.js`; the open part is marked `todo`. The tester's three cases now give 303 to 310 ms.
