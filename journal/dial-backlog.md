@@ -11,8 +11,9 @@ These runs on the server of 73d13d9f logged when each attempt was queued, dialed
 | 4,500, 150, 2 | 3, shared | 6 | 0 |
 | 6,000, 150, 3 | 3, shared | 0 | 0 |
 | 5,500, 500, 2 | 3, shared | **6,277** | **107** |
+| The same, on ed0b4d17 without the trace | 3 for the nodes, 3 for the generator | 0 | 0 |
 
-- **Cause:** The generator. We read the traces of four faster losers of the last run. Before the ruling, each of their dials waited at least 7.7 s of its attempt's 8 s
+- **Cause:** The generator. We read the traces of four faster losers of the fourth run. Before the ruling, each of their dials waited at least 7.7 s of its attempt's 8 s
   in the worker's queue. Most sockets that were then dialed opened within 0.1 s, and all were abandoned at once. The six losers of the second run
   waited 4.3 to 8 s. For all 6,277, the worker held a dial for over 1 s of the last 8.2 s before the ruling.
 - **Fix:** The history records these waits. The report counts such losses as `refused_after_dial_lag` and says that the generator needs

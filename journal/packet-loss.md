@@ -18,7 +18,7 @@
 Release 0.1.0 shows both kinds of refusal of those runs, so loss alone can explain them. That does not prove that it did.
 
 - **Cause at 65%:** All 14 were traced in the logs of the proxy and of each attempt. Each loser had a connection that was stalled from within
-  0.1 s of the opening until the ruling, 11 to 34 s later, and dialed 3 to 5 times in the last 9 s. Eight were welcomed on a new connection, on which
+  0.1 s of the opening until the ruling, 11 to 34 s later, and dialed 3 to 5 times in the last 9 s. Nine were welcomed on a new connection, on which
   no answer arrived in time. All 63 refused answers were `late`.
 - **Fix:** None. To a node, these players look like ones who have left, so only a longer wait for every departed player would help.
 - **Test:** `KnownTimingIssuesTest.playerIsAwaitedWhileAProxyDelaysJoinsWithoutANodeFault` is the expected failure for new connections that
