@@ -544,7 +544,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Check that the node has recovered and warmed up
+      summary: Check that the node has recovered and warmed up, and is not cut off
       security: []
       responses:
         "200":

@@ -189,7 +189,7 @@ public final class Node implements AutoCloseable {
 
         NodeHealth health = new NodeHealth(
                 this::isReady,
-                () -> openClientPort.isDone() && openClientPort.join().isAcceptingJoins());
+                () -> openClientPort.isDone() && openClientPort.join().isAcceptingJoins() && !isIsolated());
         HostApi hostApi = addComponent(new HostApi(
                 shardClient, cluster, control, transport, security, meters, health, defaultRetentionSeconds, backupId));
         EndpointSelector endpoints = new EndpointSelector(cluster);
@@ -248,6 +248,11 @@ public final class Node implements AutoCloseable {
         ClusterAgent runningAgent = agent;
         NodeWarmUp startedWarmUp = warmUp;
         return runningAgent != null && runningAgent.isReady() && startedWarmUp != null && startedWarmUp.isFinished();
+    }
+
+    private boolean isIsolated() {
+        ClusterAgent runningAgent = agent;
+        return runningAgent != null && runningAgent.isIsolated();
     }
 
     private NodeCredentials loadCredentials() {

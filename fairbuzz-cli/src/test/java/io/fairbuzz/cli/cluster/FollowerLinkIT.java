@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
 import io.fairbuzz.cli.launcher.NodeSlot;
+import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.loadtest.faults.TcpProxy;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,8 @@ class FollowerLinkIT extends ClusterFixture {
             return "Node %s cannot reach node %s".formatted(source.nodeId(), target.nodeId());
         }
     }
+
+    private static final List<String> ROUTING_PATHS = List.of("/readyz", "/v1/play");
 
     private final List<Peer> peers = new ArrayList<>();
     private List<Link> blockedLinks = List.of();
@@ -57,6 +63,41 @@ class FollowerLinkIT extends ClusterFixture {
 
         setBlockedLinks(List.of());
         waitUntilHealthy(3);
+    }
+
+    @Test
+    void anIsolatedNodeFailsItsRoutingProbesUntilItsLinksRecover() throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3).withNodeSettings(this::startProxy));
+        waitUntilHealthy(3);
+        Peer isolated = peers.getLast();
+        List<Peer> majority = peers.subList(0, 2);
+
+        setBlockedLinks(majority.stream()
+                .flatMap(peer -> Stream.of(new Link(peer, isolated), new Link(isolated, peer)))
+                .toList());
+
+        for (String path : ROUTING_PATHS) {
+            waitForHttpStatus(isolated, path, 503);
+            for (Peer peer : majority) {
+                waitForHttpStatus(peer, path, 200);
+            }
+        }
+        waitForHttpStatus(isolated, "/healthz", 200);
+
+        setBlockedLinks(List.of());
+
+        for (String path : ROUTING_PATHS) {
+            waitForHttpStatus(isolated, path, 200);
+        }
+    }
+
+    private void waitForHttpStatus(Peer peer, String path, int expectedStatus) throws Exception {
+        try (var host = new HostClient(getClientOptions(peer.nodeId()))) {
+            Polling.waitUntil(
+                    () -> host.sendOnce(0, "GET", path, null).join().status() == expectedStatus,
+                    expectedStatus + " from " + path + " on " + peer.nodeId(),
+                    Duration.ofSeconds(30));
+        }
     }
 
     /** Returns the settings that route the node's peer connections through its proxy. */

@@ -71,6 +71,12 @@ class NginxIT extends QuizFixture {
     }
 
     @Test
+    void enablesTls13WhateverTheDefaultOfTheInstalledVersion() throws Exception {
+        assertThat(Files.readString(Path.of("../deploy/nginx.conf")))
+                .containsPattern("(?m)^ *ssl_protocols [^;]*TLSv1\\.3;");
+    }
+
+    @Test
     void admitsMorePlayersThanTheDefaultConnectionLimit() throws Exception {
         for (PlayerGrant grant : host.createTokens(
                         roomId,

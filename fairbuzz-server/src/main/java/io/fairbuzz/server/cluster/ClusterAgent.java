@@ -46,6 +46,7 @@ public final class ClusterAgent implements AutoCloseable {
     private final MapCache cache;
     private final NodeServices services;
     private final ControlClient client;
+    private final NodeTransport transport;
     private final LocalReplicas replicas;
     private final GroupReconciler groups;
     private final FollowerLinkMonitor followerLinks;
@@ -78,6 +79,7 @@ public final class ClusterAgent implements AutoCloseable {
         this.cache = cache;
         this.services = services;
         this.client = client;
+        this.transport = transport;
         this.replicas = new LocalReplicas(node, cluster, identity, cache, replication, services, controlExecutor);
         this.groups = new GroupReconciler(node.nodeId(), services, client);
         this.followerLinks = new FollowerLinkMonitor(client::probeNode);
@@ -99,9 +101,19 @@ public final class ClusterAgent implements AutoCloseable {
                 this::probeFollowers, 0, FollowerLinkMonitor.PROBE_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Returns whether the node has joined and caught up since it started, and is neither draining nor stopping. */
+    /** Returns whether the node has joined and caught up since it started, and is not draining, stopping or isolated. */
     public boolean isReady() {
-        return recovery.isDone() && !isLeaving() && replicas.findExclusionReason() == null;
+        return recovery.isDone() && !isLeaving() && replicas.findExclusionReason() == null && !isIsolated();
+    }
+
+    /**
+     * Returns whether connections to a peer time out and no group's leader is known. It is false as soon as this node
+     * leads a shard, so a primary's own node is never isolated while its reconnect allowances run.
+     */
+    public boolean isIsolated() {
+        return transport.hasUnresponsivePeer()
+                && client.getLeader() == null
+                && replicas.getLogs().values().stream().allMatch(log -> log.getLeader() == null);
     }
 
     /** Returns the seat count of the shards that this node leads. */
