@@ -10,4 +10,4 @@
 
 **Cost.** Beyond a backlog of 1 MiB, messages are dropped, which the log then says.
 
-**Test.** `LogOutputTest`.
+**Test.** `LogOutputTest`, `NodeStartIT.nodeRulesAlthoughItsLogPipeIsFull`.

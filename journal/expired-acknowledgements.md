@@ -12,4 +12,4 @@ that time, counted from its request or a later heartbeat. Otherwise the leader s
 
 **Cost.** None with three replicas. It assumes equal election timeouts, and a monotonic clock that runs during a pause.
 
-**Test.** `QuorumSafetyTest`.
+**Test.** `QuorumSafetyTest`, with real replicas in `leaderOfFiveCommitsNothingWithTheExpiredAcknowledgementOfAStoppedNode`.

@@ -11,4 +11,4 @@ returned for 30 s. It counts its own ticks, so a paused process does not trigger
 
 **Cost.** The shard waits for those 30 s. A stall of all disks stops all nodes, which their supervisor must start again.
 
-**Test.** `StallWatchdogTest`.
+**Test.** `StallWatchdogTest`, `ShardExecutorTest.watchdogReportsABlockedTask` and `SlowDiskIT.hungLogWriteStopsTheNode`.

@@ -10,7 +10,7 @@
   has the effect also stores a hash of key and command, so a retry gets success without effect, also from a later primary. A
   stale token is reported only after a commit, and then means that no attempt with the key applied or will. The cluster map
   holds the same hashes for drains. Both clients also fence invitations and bulk announcements.
-- **Tests.** `RepeatedWriteTest`, `FencedWritesTest`, `RoutingShardClientTest`, and the tests of both clients.
+- **Tests.** `RepeatedWriteTest`, `FencedWritesTest`, `RoutingShardClientTest`, `HostClientTest.allAttemptsOfAWriteShareOneKey` and `host-client.test.js`.
 
 | Option | Why not |
 |---|---|

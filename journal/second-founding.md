@@ -8,7 +8,7 @@ Found by a tester of membership.
 
 **Fix and cost.** Every seed outside the founders must report that it has no map, so a new cluster needs all its seeds.
 
-**Test.** `PeerProbesTest`.
+**Test.** `PeerProbesTest`, `NodeStartIT.emptyFounderFormsNoClusterWhileAnotherSeedIsUnreachable`.
 
 **All founders drained.** A model's lead, reproduced in `DrainedFoundersIT`: with empty disks and only each other as seeds, they formed a second cluster, because no
 node contacts a drained one. While no founder is in service, the control leader now sends them its heartbeats, which arrive within their founding delay of 2 s. That needs

@@ -8,4 +8,4 @@ Found by a tester of membership.
 
 **Fix and cost.** A second rule counts only other seeds and control members that answer. Readiness can wait for a probe timeout.
 
-**Test.** `PeerProbesTest`.
+**Test.** `PeerProbesTest`, `KeyFileIT.anotherStampKeyPreventsTheStartAlthoughOnlyOneSeedAnswers`.

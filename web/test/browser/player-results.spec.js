@@ -252,6 +252,19 @@ test('an unread result or judgement stays listed after the next prompt, until a 
   await expect(corrections).toBeHidden();
 });
 
+test('a visible page lists a win that the next prompt follows at once', async ({ room, page }) => {
+  const player = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('ada'));
+  await room.openQuestion();
+  await expect.poll(() => player.sentMessages.some(({ type }) => type === 'displayed')).toBe(true);
+  const pressTimeMs = await page.evaluate(() => performance.now());
+  await player.buzzer.click();
+  await expect(player.outcome).toContainText('You won!');
+  // The result has then been shown for at most 1 s, however slow the machine is.
+  await page.evaluate((timeMs) => void (performance.now = () => timeMs), pressTimeMs + 1000);
+  await room.openQuestion();
+  await expect(page.locator('#corrections')).toContainText('Question 1: You won!');
+});
+
 test('an unread win stays listed after the room closes', async ({ room, page }) => {
   const player = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('ada'));
   await page.evaluate(() => void Object.defineProperty(document, 'hidden', { value: true }));

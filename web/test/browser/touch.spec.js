@@ -126,16 +126,23 @@ test('the buzzer answers before the finger lifts', async ({ room }) => {
   await phone.touchscreen.touchEnd();
 });
 
-test('a tap on the buzzer counts while a resting thumb has slipped', async ({ room, browserName }) => {
-  test.skip(browserName !== 'chromium', 'Only Chromium turns scripted touches into gestures.');
-  const thumb = await phone.touchscreen.touchStart(5, 400);
-  for (const y of [390, 380, 370]) await thumb.move(5, y);
-  await room.openQuestion({ answer_window_ms: 10_000 });
-  const { x, y } = await waitForControl('.buzzer');
-  await (await phone.touchscreen.touchStart(x, y)).end();
+// /play forbids panning while it fits the screen. On a page that allows it, only the SDK can save the tap.
+for (const allowsPanning of [false, true]) {
+  test(`a tap on the buzzer counts while a resting thumb has slipped, allowsPanning=${allowsPanning}`, async ({
+    room,
+    browserName,
+  }) => {
+    test.skip(browserName !== 'chromium', 'Only Chromium turns scripted touches into gestures.');
+    if (allowsPanning) await phone.evaluate(() => void (document.body.style.touchAction = 'auto'));
+    const thumb = await phone.touchscreen.touchStart(5, 400);
+    for (const y of [390, 380, 370]) await thumb.move(5, y);
+    await room.openQuestion({ answer_window_ms: 10_000 });
+    const { x, y } = await waitForControl('.buzzer');
+    await (await phone.touchscreen.touchStart(x, y)).end();
 
-  expect((await room.waitForRuling()).winner).toBe('ada');
-});
+    expect((await room.waitForRuling()).winner).toBe('ada');
+  });
+}
 
 test('a touch during a scroll answers only if the browser generates a click', async ({ room }) => {
   await room.openQuestion(LONG_QUESTION);

@@ -87,6 +87,25 @@ for (const [kind, { bytes, key }] of Object.entries({ image: IMAGE, sound: SOUND
   }
 }
 
+test(
+  'decoding for 80 ms is no reaction time',
+  { todo: 'the server cannot verify a decoding time' },
+  async (context) => {
+    const { browser, requests, player, socket, events } = joinPlayer(context);
+    socket.deliver({ type: 'media', revision: 1, urls: [FIRST_URL] });
+    requests[0].respond(IMAGE.bytes);
+    await waitForEvent(player, 'preload');
+    socket.deliverPrompt({ prompt: { sealed_media: { url: FIRST_URL, key: IMAGE.key } } });
+    browser.advanceTime(80);
+    await waitForEvent(player, 'media');
+    browser.renderFrame();
+    await new Promise(setImmediate);
+    browser.advanceTime(300);
+    player.answer(browser.createInputEvent());
+    assert.equal(events.answer[0].reaction_us, 300_000);
+  },
+);
+
 test('accepts a press that a busy page dispatches before its timers', (context) => {
   const { browser, player, socket, events } = joinPlayer(context);
   socket.deliverPrompt({ prompt: { sealed_media: { url: FIRST_URL, key: IMAGE.key } } });

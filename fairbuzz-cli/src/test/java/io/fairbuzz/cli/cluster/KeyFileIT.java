@@ -42,6 +42,24 @@ class KeyFileIT extends ClusterFixture {
         waitUntilHealthy(3);
     }
 
+    @Test
+    void anotherStampKeyPreventsTheStartAlthoughOnlyOneSeedAnswers() throws Exception {
+        cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3));
+        waitUntilHealthy(3);
+        cluster.killNode("n2");
+        cluster.killNode("n3");
+        // n1 keeps the stamp_key with which it started.
+        Path keysFile = directory.resolve("keys/client-keys.json");
+        Files.writeString(
+                keysFile,
+                Files.readString(keysFile).replace(KeyFile.read(keysFile).stampKey(), "s".repeat(32)));
+
+        cluster.restartNode("n3");
+
+        assertThatThrownBy(() -> cluster.waitUntilReady("n3"))
+                .hasMessageContainingAll("exited with code 70", "another stamp_key");
+    }
+
     private void waitForRisk(String expectedText) throws Exception {
         waitForStatus(expectedText, status -> status.risks().stream().anyMatch(risk -> risk.contains(expectedText)));
     }

@@ -9,6 +9,7 @@ import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.protocol.host.RoomSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +30,21 @@ class SlowDiskIT extends ClusterFixture {
                 return syscall(SYS_fsync, descriptor);
             }
             int fdatasync(int descriptor) { return fsync(descriptor); }
+            """;
+
+    /** Blocks only the appends to Raft log segments. */
+    private static final String HUNG_LOG_LIBRARY_SOURCE = """
+            #include <stdio.h>
+            #include <string.h>
+            #include <sys/syscall.h>
+            #include <unistd.h>
+            int fdatasync(int descriptor) {
+                char link[64], path[4096] = {0};
+                sprintf(link, "/proc/self/fd/%d", descriptor);
+                readlink(link, path, sizeof path - 1);
+                while (strstr(path, ".log1") && access("%s", F_OK) == 0) sleep(1);
+                return syscall(SYS_fdatasync, descriptor);
+            }
             """;
 
     private final List<Process> processes = new ArrayList<>();
@@ -67,6 +83,23 @@ class SlowDiskIT extends ClusterFixture {
                 status -> status.questionsCanRun()
                         && !status.cached()
                         && status.shards().stream().noneMatch(shard -> "n1".equals(shard.leader())));
+    }
+
+    @Test
+    void hungLogWriteStopsTheNode() throws Exception {
+        Path trigger = directory.resolve("block-fdatasync");
+        startNodesWithLibrary(HUNG_LOG_LIBRARY_SOURCE.replace("%s", trigger.toString()));
+        Files.writeString(trigger, "");
+
+        try (HostClient host = new HostClient(getClientOptions())) {
+            host.createRoom(RoomSettings.DEFAULT);
+            assertThat(processes.getFirst().waitFor(Duration.ofSeconds(90)))
+                    .as("n1 has exited")
+                    .isTrue();
+        }
+
+        assertThat(processes.getFirst().exitValue()).isEqualTo(70);
+        assertThat(directory.resolve("n1.log")).content().containsPattern("a log write in .* has not returned");
     }
 
     private void startNodesWithLibrary(String source) throws Exception {

@@ -46,6 +46,15 @@ class StoreDigestTest {
         assertThat(listChecksums(0)).isNotEqualTo(listChecksums(1));
     }
 
+    /** Expected to fail: one comparison covers 64 KiB. */
+    @Test
+    void firstComparisonDetectsAnyDifferentValue() {
+        follower.getArchive().getRoster().markJoined(ROOM, "p8999");
+        assertThatThrownBy(() -> assertThat(listChecksums(0).getFirst())
+                        .isNotEqualTo(listChecksums(1).getFirst()))
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void ignoresTheEncodingOfFormatOneAndTheProgressOfAnErasure() {
         stores.getLast()

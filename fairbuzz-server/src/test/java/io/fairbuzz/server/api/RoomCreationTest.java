@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class RoomCreationTest {
@@ -112,11 +113,7 @@ class RoomCreationTest {
     void restoredKeyNamesTheSuccessorOfItsLostRoom() {
         FakeCluster cluster = new FakeCluster(3);
         cluster.raiseProtocolVersion();
-        ClusterView restoredView = (ClusterView) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {ClusterView.class},
-                (_, method, arguments) ->
-                        method.getName().equals("isReadOnly") ? true : method.invoke(cluster.getView(), arguments));
+        ClusterView restoredView = createRestoredView(cluster, _ -> true);
         String successorKeyHash = RoomClaim.computeSuccessorKeyHash(ROOM_ID);
         claims.put("ab", new RoomClaim(ROOM_ID, "00"));
         claims.put(successorKeyHash, new RoomClaim(OTHER_ROOM_ID, successorKeyHash));
@@ -133,6 +130,39 @@ class RoomCreationTest {
 
             assertThat(restoredShards.findClaim("ab").join()).contains(new RoomClaim(OTHER_ROOM_ID, "00"));
         }
+    }
+
+    @Test
+    void keyKeepsItsLiveRoomAlthoughARestoredShardHasAnEarlierClaim() {
+        FakeCluster cluster = new FakeCluster(3);
+        cluster.raiseProtocolVersion();
+        ClusterView view = createRestoredView(cluster, shardId -> shardId == 0);
+        RoomClaim restoredClaim = new RoomClaim("r0-0123456789abcdef", "00");
+        RoomClaim liveClaim = new RoomClaim(OTHER_ROOM_ID, "00");
+        try (ApiServer server = new ApiServer()) {
+            server.shard = request -> CompletableFuture.completedFuture(
+                    switch (request) {
+                        case HostRequest.FindRoomClaim _ -> new HostReply.FoundClaim(restoredClaim);
+                        case HostRequest.ClaimRoomId _ -> new HostReply.Claimed(liveClaim);
+                        case HostRequest.GetRoom read
+                        when read.roomId().equals(restoredClaim.roomId()) -> new HostReply.Pending();
+                        default -> new HostReply.Failure(HostReply.Reason.ROOM_NOT_FOUND);
+                    });
+            ShardCalls shards = new ShardCalls(server, view, cluster);
+            RoomClaims roomClaims = new RoomClaims(shards, new RestoredShards(shards, view, _ -> {}), view);
+
+            assertThat(roomClaims.claimKey("k", new RoomClaim(ROOM_ID, "00")).join())
+                    .isEqualTo(liveClaim);
+        }
+    }
+
+    private static ClusterView createRestoredView(FakeCluster cluster, IntPredicate isRestoredShard) {
+        return (ClusterView) Proxy.newProxyInstance(
+                ClusterView.class.getClassLoader(),
+                new Class<?>[] {ClusterView.class},
+                (_, method, arguments) -> method.getName().equals("isReadOnly")
+                        ? isRestoredShard.test((int) arguments[0])
+                        : method.invoke(cluster.getView(), arguments));
     }
 
     private HostReply answerAsRecoveredShard(HostRequest request) {

@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,6 +66,59 @@ class QuorumSafetyTest {
         assertThat(expiry.admitResponse("c", 2, 13, 11, 5000, 5005))
                 .as("in the next term")
                 .isTrue();
+    }
+
+    @Test
+    @Tag("slow")
+    void leaderOfFiveCommitsNothingWithTheExpiredAcknowledgementOfAStoppedNode(@TempDir Path directory)
+            throws InterruptedException {
+        ReplicationOptions options = ReplicationOptions.createDefault();
+        try (TestGroup group = new TestGroup(directory, options)) {
+            List<String> members = List.of("a", "b", "c", "d", "e");
+            group.startNodes(members);
+            group.commitEntry("question");
+            members.forEach(group::readEntries);
+            TestGroup.Replica leader = group.waitForLeader();
+            long term = leader.stateMachine().leaderTerm;
+            List<String> followers = members.stream()
+                    .filter(nodeId -> !nodeId.equals(leader.getNodeId()))
+                    .toList();
+            AtomicBoolean firstFollowerStopped = new AtomicBoolean();
+            AtomicBoolean secondFollowerResumed = new AtomicBoolean();
+            // No follower stores the entry, so only these acknowledgements can commit it. Heartbeats keep the leader.
+            group.interceptor = (receiver, request) -> {
+                boolean isFirstFollower = receiver.equals(followers.getFirst());
+                if (isFirstFollower && firstFollowerStopped.get()) {
+                    return CompletableFuture.failedFuture(new IOException("stopped"));
+                }
+                if (!(request instanceof AppendEntriesRequest append) || append.getEntriesCount() == 0) {
+                    return null;
+                }
+                boolean acknowledges = isFirstFollower
+                        ? firstFollowerStopped.compareAndSet(
+                                false, append.getData().toStringUtf8().contains("ruling"))
+                        : receiver.equals(followers.get(1)) && secondFollowerResumed.get();
+                return acknowledges && append.getTerm() == term
+                        ? CompletableFuture.completedFuture(AppendEntriesResponse.newBuilder()
+                                .setTerm(term)
+                                .setSuccess(true)
+                                .build())
+                        : CompletableFuture.failedFuture(new IOException("partition"));
+            };
+
+            leader.log().append(term, "ruling".getBytes(StandardCharsets.UTF_8));
+            BooleanSupplier hasTermEnded = () -> leader.stateMachine().leaderTerm != term;
+            TestGroup.waitUntil(
+                    "the first acknowledgement", () -> firstFollowerStopped.get() || hasTermEnded.getAsBoolean());
+            Thread.sleep(options.getVoteLifetimeMillis());
+            secondFollowerResumed.set(true);
+            TestGroup.waitUntil(
+                    "the term ends or the entry commits",
+                    () -> hasTermEnded.getAsBoolean()
+                            || leader.stateMachine().getEntries().contains("ruling"));
+
+            assertThat(leader.stateMachine().getEntries()).containsExactly("question");
+        }
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.fairbuzz.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
@@ -72,6 +73,27 @@ class SegmentedLogStorageTest {
             String content = Files.readString(file, StandardCharsets.ISO_8859_1);
             Files.writeString(file, content.replace("<" + index + ">", "[" + index + ">"), StandardCharsets.ISO_8859_1);
         }
+    }
+
+    /** Expected to fail: a segment of a release before 0.4.0 has no {@link OwnerTag}. */
+    @Test
+    void untaggedSegmentOfAnotherClusterIsFatal() throws IOException {
+        Path logDirectory = Files.createDirectories(directory.resolve("replica/log"));
+        new ReplicaDirectory(logDirectory.getParent()).claimFiles(new ReplicaDirectory.Owner("cluster", "a", "test"));
+        appendBatch(1, 3);
+        for (Path file : Directories.listFiles(directory)) {
+            if (file.toString().endsWith(LogSegment.FILE_SUFFIX)) {
+                Files.copy(file, logDirectory.resolve(file.getFileName()));
+            }
+        }
+        storage.shutdown();
+        storage = new SegmentedLogStorage(
+                logDirectory, SEGMENT_BYTES, new SimpleMeterRegistry(), (message, _) -> fatalErrors.add(message));
+        storage.setExpectedState(0, 1);
+        storage.init(options);
+
+        assertThat(storage.getLastLogIndex()).isEqualTo(3);
+        assertThatThrownBy(() -> assertThat(fatalErrors).isNotEmpty()).isInstanceOf(AssertionError.class);
     }
 
     @Test

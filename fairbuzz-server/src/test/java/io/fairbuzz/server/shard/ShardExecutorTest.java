@@ -2,11 +2,13 @@ package io.fairbuzz.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.server.storage.StallWatchdog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -45,6 +47,21 @@ class ShardExecutorTest {
         assertThat(next).isNotDone();
         release.complete(null);
         next.join();
+    }
+
+    @Test
+    void watchdogReportsABlockedTask() throws InterruptedException {
+        startExecutor(() -> Long.MAX_VALUE);
+        CompletableFuture<Void> release = new CompletableFuture<Void>().completeOnTimeout(null, 15, TimeUnit.SECONDS);
+        executor.execute(release::join);
+        int stallMillis = 0;
+        while (stallMillis == 0 && !release.isDone()) {
+            Thread.sleep(50);
+            stallMillis = StallWatchdog.INSTANCE.getStallMillis();
+        }
+        release.complete(null);
+
+        assertThat(stallMillis).isPositive();
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +29,15 @@ class AuthorityRotationTest {
     void createAuthority() throws IOException {
         CertificateAuthority.generate().save(directory);
         rotation = new AuthorityRotation(directory);
+    }
+
+    /** Expected to fail: nodes cannot renew their certificates, so none expires. */
+    @Test
+    void authorityExpiresWithinACentury() {
+        Instant expiry =
+                CertificateAuthority.generate().getCertificate().getNotAfter().toInstant();
+        assertThatThrownBy(() -> assertThat(expiry).isBefore(Instant.now().plus(Duration.ofDays(36_500))))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
