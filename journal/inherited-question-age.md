@@ -14,4 +14,4 @@
 - **Cost:** One message for each replayed connection with an open question. Such inputs wait for one exchange between replicas,
   or 3 s if two are silent.
 - **Still open:** A replica that got the opening in a snapshot has no bound if the others have restarted; that needs
-  [readings in the snapshot](discarded-age-report.md#still-open). [The margin for drift](drift-counted-twice.md) has its own entry.
+  [readings in the snapshot](discarded-age-report.md). [The margin for drift](drift-counted-twice.md) has its own entry.
