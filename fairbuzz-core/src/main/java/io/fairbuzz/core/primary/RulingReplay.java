@@ -19,6 +19,7 @@ import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.core.model.SharedRuling;
 import io.fairbuzz.core.stream.PrimaryMessage;
+import io.fairbuzz.core.stream.SessionIdentity;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +39,9 @@ final class RulingReplay {
             @Nullable QuestionSettings body,
             @Nullable OutcomeNotice notice) {}
 
+    /** The fields of {@link Player} with the same names. */
+    private record Recipient(String id, boolean spectator, int lastRuledBeforeSession) {}
+
     private final String roomId;
     private final ShardState state;
     private final Archive archive;
@@ -56,10 +60,25 @@ final class RulingReplay {
      * and of the player's recently judged ones. */
     void appendLastRuling(Player player, Attachment attachment) {
         Room room = requireNonNull(state.findRoom(roomId));
-        int question = player.spectator ? room.getLastRuled() : state.findLastRuledQuestion(room, player.id);
+        int question = findLastQuestion(room, player.id, player.spectator);
         if (attachment.startsSession) {
             player.lastRuledBeforeSession = question;
         }
+        appendRulings(
+                room, new Recipient(player.id, player.spectator, player.lastRuledBeforeSession), attachment, question);
+    }
+
+    /** Like {@link #appendLastRuling}, for a replayed connection that the closed {@code room} does not admit. */
+    void appendFinalRulings(Room room, SessionIdentity identity, Attachment attachment) {
+        int question = findLastQuestion(room, identity.playerId(), identity.spectator());
+        appendRulings(room, new Recipient(identity.playerId(), identity.spectator(), 0), attachment, question);
+    }
+
+    private int findLastQuestion(Room room, String playerId, boolean spectator) {
+        return spectator ? room.getLastRuled() : state.findLastRuledQuestion(room, playerId);
+    }
+
+    private void appendRulings(Room room, Recipient player, Attachment attachment, int question) {
         // A connection that stayed open is owed every ruling that was published while it had no stream.
         int firstMissed = attachment.replayed
                 ? Math.max(attachment.knownRuling + 1, question - MAX_MISSED_RULING_COUNT)
@@ -77,18 +96,11 @@ final class RulingReplay {
         }
     }
 
-    /** Appends the outcomes of the recently judged questions, as for a connection that missed their announcement. */
-    void appendRecentOutcomes(Attachment attachment) {
-        for (OutcomeNotice notice : getRecentNotices().values()) {
-            attachment.stream.appendMessage(new PrimaryMessage.Outcome(attachment.handle, notice));
-        }
-    }
-
     /**
      * Returns the earliest question whose ruling the session of a new connection may have missed. A response to a
      * question confirms the rulings before it, because they precede its prompt on every connection.
      */
-    private int findFirstUnconfirmedRuling(Player player, Attachment attachment, int lastQuestion) {
+    private int findFirstUnconfirmedRuling(Recipient player, Attachment attachment, int lastQuestion) {
         int minQuestion = attachment.startsSession ? lastQuestion : Math.max(1, lastQuestion - MAX_MISSED_RULING_COUNT);
         int question = lastQuestion;
         while (question > minQuestion && !hasResponded(player, question)) {
@@ -97,17 +109,17 @@ final class RulingReplay {
         return question;
     }
 
-    private boolean hasResponded(Player player, int question) {
+    private boolean hasResponded(Recipient player, int question) {
         RulingHeader header = archive.findRuling(roomId, question);
-        PlayerResult result = header == null ? null : archive.findResult(header, player.id);
+        PlayerResult result = header == null ? null : archive.findResult(header, player.id());
         return result != null && (result.passed() || result.judged() != null);
     }
 
-    private boolean mayHavePlayed(Room room, Player player, int question) {
-        Seat seat = room.findSeat(player.id);
-        return player.spectator
+    private boolean mayHavePlayed(Room room, Recipient player, int question) {
+        Seat seat = room.findSeat(player.id());
+        return player.spectator()
                 || (seat != null && seat.firstQuestion() <= question)
-                || archive.findDeparture(roomId, player.id) >= question;
+                || archive.findDeparture(roomId, player.id()) >= question;
     }
 
     /** The order of judgements is not stored, so a new primary starts with those of the latest questions. */
@@ -125,22 +137,22 @@ final class RulingReplay {
         return recentNotices;
     }
 
-    private void appendRuling(Player player, Attachment attachment, int question) {
+    private void appendRuling(Recipient player, Attachment attachment, int question) {
         SharedParts parts =
                 cachedParts != null && cachedParts.header().summary().question() == question
                         ? cachedParts
                         : loadParts(question);
         if (question > attachment.knownRuling) {
-            PlayerResult result = player.spectator ? null : archive.findResult(parts.header(), player.id);
-            if (result == null && !player.spectator) {
+            PlayerResult result = player.spectator() ? null : archive.findResult(parts.header(), player.id());
+            if (result == null && !player.spectator()) {
                 return;
             }
             PlayerOutcome outcome = result == null ? PlayerOutcome.NO_ANSWER : result.toOutcome();
             // A question does not wait for an excluded player, who may therefore have missed its prompt.
             boolean excluded = result != null && !result.eligible();
             // Any of a new session's connections can be the first to deliver the ruling.
-            if ((question <= player.lastRuledBeforeSession || excluded) && parts.body() != null) {
-                JudgedAnswer late = player.spectator ? null : archive.findLateAnswer(roomId, question, player.id);
+            if ((question <= player.lastRuledBeforeSession() || excluded) && parts.body() != null) {
+                JudgedAnswer late = player.spectator() ? null : archive.findLateAnswer(roomId, question, player.id());
                 String choice = late == null ? outcome.choice() : late.answer().choice();
                 attachment.stream.appendMessage(new PrimaryMessage.Recap(
                         attachment.handle,

@@ -83,6 +83,29 @@ class RoomCloseRaceTest {
     }
 
     @Test
+    void aReplayedConnectionGetsAMissedRulingBeforeTheClose() {
+        TestConnection standby = shard.joinPlayer(shard.gatewayB, "ana");
+        var spectators = shard.joinSpectators(shard.gatewayA, 2);
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(100);
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(5_000);
+        standby.sendAnswer(5_000);
+        shard.advanceMillis(200);
+        shard.judgeQuestion("ana");
+        shard.submitRequest(new HostRequest.RemovePlayer(ROOM, "spectator1"));
+        shard.submitRequest(new HostRequest.CloseRoom(ROOM));
+        shard.advanceMillis(600);
+        shard.gatewayA.paused = false;
+        shard.advanceMillis(1_300);
+
+        assertThat(standby.ruling).isNotNull();
+        assertThat(ana.ruling).isEqualTo(standby.ruling);
+        assertThat(ana.frames).endsWith("outcome 1 count=1", "close ROOM_CLOSED");
+        assertThat(spectators).map(spectator -> spectator.ruling).containsExactly(standby.ruling, null);
+    }
+
+    @Test
     void aReplayedConnectionGetsAMissedJudgementBeforeTheClose() {
         shard.openQuestion(1, 1_000);
         shard.advanceMillis(500);
