@@ -63,7 +63,8 @@ export class RetryingTransport {
    * @returns {Promise<ApiResponse>} A response with a 2xx status.
    */
   async sendRequest(method, path, { body, query = {}, signal, timeoutMs = this.timeoutMs }) {
-    const waitMs = Number(query.wait_ms) || 0;
+    let waitMs = Number(query.wait_ms) || 0;
+    const waitEndMs = performance.now() + waitMs;
     const deadlineMs = performance.now() + checkTimeout('timeoutMs', timeoutMs) + waitMs;
     const request = { method, target: path + formatQuery(query), body: JSON.stringify(body) };
     let { url } = this;
@@ -103,6 +104,11 @@ export class RetryingTransport {
       const delayMs = getStartMs(url) - performance.now();
       if (performance.now() + delayMs >= deadlineMs - 1) throw lastError;
       if (delayMs > 0) await sleep(delayMs, signal);
+      // Thousands of long polls can time out together. Without permits, so would their new TLS handshakes.
+      if (waitMs > 0 && performance.now() >= waitEndMs) {
+        waitMs = 0;
+        request.target = path + formatQuery({ ...query, wait_ms: undefined });
+      }
     }
   }
 

@@ -271,3 +271,26 @@ test('queues requests beyond 256, and sends the queued ones to the node that wor
   await Promise.all(Array.from({ length: 600 }, () => host.createRoom()));
   assert.deepEqual([nodes[0].requests.length, nodes[1].requests.length], [256, 600]);
 });
+
+test('long polls that time out together are retried as reads, 256 at once', async () => {
+  let [readCount, maxReadCount] = [0, 0];
+  /** @type {typeof fetch} */
+  const sendRequest = async (url, { signal } = {}) => {
+    if (`${url}`.includes('wait_ms'))
+      await new Promise((_, reject) => signal?.addEventListener('abort', () => reject(signal.reason)));
+    maxReadCount = Math.max(maxReadCount, ++readCount);
+    await new Promise((resolve) => setTimeout(resolve, 20));
+    readCount--;
+    return Response.json({ ranked_count: 0, ranking: [] });
+  };
+  const host = createHost([{ url: 'http://node.test' }], {
+    fetch: sendRequest,
+    attemptTimeoutMs: 50,
+    timeoutMs: 10_000,
+  });
+
+  const rulings = await Promise.all(Array.from({ length: 600 }, () => host.getRuling('r1', 1, { wait_ms: 10 })));
+
+  assert.ok(rulings.every((ruling) => ruling?.ranked_count === 0));
+  assert.ok(maxReadCount <= 256, `maxReadCount=${maxReadCount}`);
+});
