@@ -132,9 +132,18 @@ function isAnswerKey(event, element, keys) {
   if (focused === element && isActivationKey) return true;
   if (isElement(focused)) {
     if (focused.isContentEditable || focused.matches('input, textarea, select')) return false;
-    if (isActivationKey && focused.matches(CONTROL_SELECTOR)) return false;
+    if (isActivationKey && (focused.matches(CONTROL_SELECTOR) || isUnplayedSound(focused))) return false;
   }
   return keys.some((key) => key.toLowerCase() === event.key.toLowerCase());
+}
+
+/**
+ * A sound keeps the focus after its start, when the key must answer again.
+ * @param {Element} element
+ */
+function isUnplayedSound(element) {
+  const { paused, played } = /** @type {HTMLAudioElement} */ (element);
+  return element.matches('audio[controls]') && paused && played.length === 0;
 }
 
 /**

@@ -142,6 +142,15 @@ test('a player can answer after a wrong key, undecodable content or blocked auto
     HTMLMediaElement.prototype.play = () => Promise.reject(new DOMException('', 'NotAllowedError'));
   });
   await playQuestion(sound, 'Press play');
+
+  await room.openQuestion({ prompt: { sealed_media: sound } });
+  await ada.page.locator('#media audio').focus();
+  await ada.page.waitForTimeout(600);
+  await ada.page.keyboard.press(' ');
+  await expect(ada.buzzer).toBeEnabled();
+  await ada.page.waitForTimeout(600);
+  await ada.page.keyboard.press(' ');
+  await expect(ada.outcome).toContainText('You won!');
 });
 
 test('an announcement survives a killed primary, and reaches a reload and a spectator', async ({
