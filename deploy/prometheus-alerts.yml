@@ -13,7 +13,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has been starting, recovering or cut off for 5 minutes."
+          summary: "{{ $labels.instance }} has been starting or recovering for 5 minutes."
       - alert: FairbuzzShardWithoutLeader
         expr: fairbuzz_replication_replicas_leaderless > 0
         for: 30s

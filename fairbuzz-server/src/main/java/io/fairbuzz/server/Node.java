@@ -189,7 +189,8 @@ public final class Node implements AutoCloseable {
 
         NodeHealth health = new NodeHealth(
                 this::isReady,
-                () -> openClientPort.isDone() && openClientPort.join().isAcceptingJoins() && !isIsolated());
+                () -> openClientPort.isDone() && openClientPort.join().isAcceptingJoins(),
+                this::isIsolated);
         HostApi hostApi = addComponent(new HostApi(
                 shardClient, cluster, control, transport, security, meters, health, defaultRetentionSeconds, backupId));
         EndpointSelector endpoints = new EndpointSelector(cluster);

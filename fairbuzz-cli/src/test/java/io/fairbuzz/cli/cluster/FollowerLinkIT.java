@@ -33,7 +33,8 @@ class FollowerLinkIT extends ClusterFixture {
         }
     }
 
-    private static final List<String> ROUTING_PATHS = List.of("/readyz", "/v1/play");
+    private static final List<String> ROUTING_PATHS =
+            List.of("/readyz?reject_isolated=1", "/v1/play?reject_isolated=1");
 
     private final List<Peer> peers = new ArrayList<>();
     private List<Link> blockedLinks = List.of();
@@ -82,7 +83,9 @@ class FollowerLinkIT extends ClusterFixture {
                 waitForHttpStatus(peer, path, 200);
             }
         }
-        waitForHttpStatus(isolated, "/healthz", 200);
+        for (String path : List.of("/healthz", "/readyz", "/v1/play")) {
+            waitForHttpStatus(isolated, path, 200);
+        }
 
         setBlockedLinks(List.of());
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.host.PlayerGrant;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -132,8 +133,32 @@ class NginxIT extends QuizFixture {
         }
     }
 
+    @Test
+    void servesThePlayerPageWhileEveryRunningNodeIsIsolated() throws Exception {
+        String probePath = "/n3/readyz?reject_isolated=1";
+        signalNode(0, "STOP");
+        signalNode(1, "STOP");
+        try {
+            Polling.waitUntil(
+                    () -> sendRequest("GET", probePath).body().contains("isolated"),
+                    "n3 to be isolated",
+                    Duration.ofSeconds(30));
+            for (int index = 0; index < 3; index++) {
+                assertThat(sendRequest("GET", "/play").statusCode()).isEqualTo(200);
+            }
+        } finally {
+            signalNode(0, "CONT");
+            signalNode(1, "CONT");
+        }
+        assertThat(host.getRoom(roomId).get().playerCount()).isZero();
+    }
+
     private void signalFirstNode(String signal) throws Exception {
-        String command = "kill -" + signal + " " + manifest.nodes().getFirst().pid();
+        signalNode(0, signal);
+    }
+
+    private void signalNode(int index, String signal) throws Exception {
+        String command = "kill -" + signal + " " + manifest.nodes().get(index).pid();
         assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
     }
 
@@ -144,7 +169,7 @@ class NginxIT extends QuizFixture {
     }
 
     /** Each request has a cookie above nginx's default limit, and a timeout below its {@code proxy_read_timeout}. */
-    private HttpResponse<String> sendRequest(String method, String target) throws Exception {
+    private HttpResponse<String> sendRequest(String method, String target) throws IOException, InterruptedException {
         return client.send(
                 HttpRequest.newBuilder(URI.create("http://" + proxyAddress + target))
                         .header("Authorization", "Bearer " + manifest.apiKey())

@@ -59,13 +59,17 @@ final class OperatorRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.GET, "/healthz", Access.PUBLIC, new HealthCheck(nodeId, () -> true)),
-                new Route(HttpMethod.GET, "/readyz", Access.PUBLIC, new HealthCheck(nodeId, health.isReady())),
+                new Route(HttpMethod.GET, "/healthz", Access.PUBLIC, new HealthCheck(nodeId, () -> true, () -> false)),
+                new Route(
+                        HttpMethod.GET,
+                        "/readyz",
+                        Access.PUBLIC,
+                        new HealthCheck(nodeId, health.isReady(), health.isIsolated())),
                 new Route(
                         HttpMethod.GET,
                         PlayerProtocol.PATH,
                         Access.PUBLIC,
-                        new HealthCheck(nodeId, health.isAcceptingJoins())),
+                        new HealthCheck(nodeId, health.isAcceptingJoins(), health.isIsolated())),
                 new Route(
                         HttpMethod.GET,
                         "/metrics",

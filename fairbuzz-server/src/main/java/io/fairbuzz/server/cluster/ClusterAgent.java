@@ -101,15 +101,12 @@ public final class ClusterAgent implements AutoCloseable {
                 this::probeFollowers, 0, FollowerLinkMonitor.PROBE_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Returns whether the node has joined and caught up since it started, and is not draining, stopping or isolated. */
+    /** Returns whether the node has joined and caught up since it started, and is neither draining nor stopping. */
     public boolean isReady() {
-        return recovery.isDone() && !isLeaving() && replicas.findExclusionReason() == null && !isIsolated();
+        return recovery.isDone() && !isLeaving() && replicas.findExclusionReason() == null;
     }
 
-    /**
-     * Returns whether connections to a peer time out and no group's leader is known. It is false as soon as this node
-     * leads a shard, so a primary's own node is never isolated while its reconnect allowances run.
-     */
+    /** Returns whether connections to a peer time out and no group's leader is known. */
     public boolean isIsolated() {
         return transport.hasUnresponsivePeer()
                 && client.getLeader() == null

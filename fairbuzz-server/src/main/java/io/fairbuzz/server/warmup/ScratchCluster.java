@@ -111,7 +111,7 @@ final class ScratchCluster implements AutoCloseable {
                 transport,
                 security,
                 meters,
-                new NodeHealth(() -> true, () -> true),
+                new NodeHealth(() -> true, () -> true, () -> false),
                 0,
                 null));
         ClientPort port = addComponent(ClientPort.start(

@@ -54,7 +54,7 @@ class ApiServer implements ShardClient, AutoCloseable {
             cluster.createTransport("n0"),
             security,
             meters,
-            new NodeHealth(() -> ready, () -> acceptingJoins),
+            new NodeHealth(() -> ready, () -> acceptingJoins, () -> false),
             0,
             null,
             LIMITS);
