@@ -3,6 +3,6 @@
 - **Found by** a model tester of backups.
 - **Symptom.** The answers of a `time_limit` ruling were missing.
 - **Cause.** Stored values gained flags, but the backup kept its format version.
-- **Fix.** At protocol version 4 a backup has `format_version` 3, which 0.3.0 refuses. The pages keep their version, so that a scheduled `backup` command of 0.3.0
-  keeps working. Its files lack the mark.
+- **Fix.** At protocol version 4 a backup has `format_version` 3, which 0.3.0 refuses. The files of the old `backup` command
+  lack the mark, which has [its own entry](old-backup-command.md).
 - **Test.** `BackupExporterTest`. `StoredFormatUpgradeIT` expects the new number in the old release's refusal.

@@ -89,10 +89,14 @@ public final class Archive {
 
     /** Reads a version of the stored format, and throws unless this release reads it. */
     public static int readFormatVersion(String sourceName, BinaryReader reader) {
+        return readFormatVersion(sourceName, reader, FORMAT_VERSION);
+    }
+
+    static int readFormatVersion(String sourceName, BinaryReader reader, int maxVersion) {
         int version = reader.readByte();
-        if (version < 1 || version > FORMAT_VERSION) {
+        if (version < 1 || version > maxVersion) {
             throw new MalformedDataException(sourceName + " has format version " + version
-                    + ", but this release reads versions 1 to " + FORMAT_VERSION);
+                    + ", but this release reads versions 1 to " + maxVersion);
         }
         return version;
     }

@@ -1,6 +1,5 @@
 package io.fairbuzz.server.api;
 
-import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.StoredValue;
@@ -71,11 +70,13 @@ final class BackupRoutes {
         CompletableFuture<HostReply> page = checkpointId < 0
                 ? shards.callShard(parseShard(request), new HostRequest.ExportValues(afterKey))
                 : readCheckpoint(parseShard(request), new HostRequest.ExportCheckpoint(checkpointId, afterKey));
-        int formatVersion = checkpointId < 0 ? 2 : Archive.FORMAT_VERSION;
-        return page.thenApply(reply -> Responses.createResponse(
-                HttpResponseStatus.OK,
-                HttpHeaderValues.APPLICATION_OCTET_STREAM,
-                new BackupPage(formatVersion, ((HostReply.Values) reply).values()).encode()));
+        return page.thenApply(reply -> {
+            List<StoredValue> values = ((HostReply.Values) reply).values();
+            return Responses.createResponse(
+                    HttpResponseStatus.OK,
+                    HttpHeaderValues.APPLICATION_OCTET_STREAM,
+                    (checkpointId < 0 ? new BackupPage(2, values) : new BackupPage(values)).encode());
+        });
     }
 
     private CompletableFuture<HostReply> readCheckpoint(int shard, HostRequest.ExportCheckpoint export) {
