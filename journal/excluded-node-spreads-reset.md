@@ -26,3 +26,7 @@ them stops. If it has already adopted the other history, it excludes itself, so 
 **Open.** That replacement needs an empty disk again. Until it meets the second survivor, the first is a working cluster with the right ID, and nothing says
 that it was given up. Switching later would lower a stored term, and could drop rulings that the replacement has acknowledged.
 `ReplicaRecoveryTest.replacementThat*` has the three cases, of which the last is expected to fail.
+
+**After another restart** the node rejoined, took replicas, and was excluded again, as a model tester of the operator's tools showed. Its stored map no longer assigned the
+shard, so the kept replica did not start. It now starts as soon as its deletion is refused because of a reset (`ExcludedNodeTest`). A stored exclusion was rejected, because
+it would outlast the operator's choice of that node's history. As at its first return, the node counts as up for a few seconds, and a move to it is cancelled after the rebuild delay.

@@ -121,6 +121,7 @@ final class LocalReplicas {
                     deleteReplica(shard);
                 } else {
                     retainedShardIds.add(shard);
+                    startReplicaIfRecoveryMissedIt(shard);
                 }
             }
             obsoleteShardIds = retainedShardIds;
@@ -213,6 +214,17 @@ final class LocalReplicas {
                 getGroupId(reportingShard),
                 identity.getDirectory(getGroupId(shard)).path(),
                 map.getHosts(reportingShard));
+    }
+
+    /** Only a running replica can tell whether the recovery has discarded its entries. It then excludes this node, or becomes deletable. */
+    private void startReplicaIfRecoveryMissedIt(int shard) throws IOException {
+        Assignment assignment = cache.getMap().findAssignment(shard);
+        if (assignment != null
+                && !logs.containsKey(shard)
+                && replication.hasMissedRecovery(
+                        identity.getDirectory(getGroupId(shard)).path())) {
+            startReplica(shard, assignment.replicas());
+        }
     }
 
     private static String getGroupId(int shard) {

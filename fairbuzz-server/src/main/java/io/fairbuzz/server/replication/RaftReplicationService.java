@@ -248,6 +248,11 @@ public final class RaftReplicationService implements ReplicationService {
         return false;
     }
 
+    @Override
+    public boolean hasMissedRecovery(Path directory) {
+        return retainedDirectories.contains(directory);
+    }
+
     private RaftReplica getReplica(String groupId) {
         RaftReplica replica = replicas.get(groupId);
         if (replica == null) {

@@ -26,6 +26,9 @@ public interface ReplicationService extends AutoCloseable {
      */
     boolean canDeleteReplica(String groupId, Path directory, List<String> hosts) throws IOException;
 
+    /** Returns whether {@link #canDeleteReplica} has found that a recovery missed the replica in {@code directory}. */
+    boolean hasMissedRecovery(Path directory);
+
     /** Until this call, the node refuses an operator's recovery while it runs no replica. {@code source} may block. */
     void setInventorySource(Supplier<NodeInventory> source);
 
