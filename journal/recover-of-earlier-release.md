@@ -9,3 +9,7 @@
 - **Open.** Such a log's unpublished tail becomes final, as in 0.3.0. Nothing on the disk says where it starts, and skipping lost published rulings.
 - **Tests.** `ReplicaRecoveryTest.overrideWithoutACommitFileKeepsTheWholeLog`, which replaces a test that required only the first entry, and
   `overrideWithoutACommitFileAppliesNoUncommittedEntry`, which is expected to fail.
+
+**Why no rule can do better for a disk of 0.3.0.** A leader logs a ruling and is killed. In one history a follower had acknowledged it, and it was published. In the other it
+was cut off, and the followers published another. Both followers are then lost. 0.3.0 stores no commit index, so the leader's disk is the same in both. Keeping the entry is wrong in the
+second history. Skipping all that the log cannot prove withholds published rulings in the first.

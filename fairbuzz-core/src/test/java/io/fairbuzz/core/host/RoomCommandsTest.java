@@ -452,6 +452,16 @@ class RoomCommandsTest implements PrimaryControl {
         }
     }
 
+    @Test
+    void restoreAddsAClockThatIsBehindTheFeedToItsGap() {
+        restorePages(List.of());
+
+        sendRequest(new HostRequest.ImportPage(new RestorePage("a", 0, true, 7, List.of())));
+
+        assertThat(state.getArchive().getRestore().listGaps())
+                .containsExactly(new FeedGap(0, FeedGap.MIN_RESUME_POSITION + 7));
+    }
+
     private void restartReplica() {
         state.saveLiveState();
         state = new ShardState(new Archive(store));

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,5 +116,22 @@ class ReplicaFilesTest {
 
         assertThat(WatermarkFile.isOrphan(paths.getFirst(), "a")).isFalse();
         assertThat(WatermarkFile.isOrphan(paths.getLast(), "a")).isTrue();
+    }
+
+    /** The fixture is a survivor's directory after a recovery that skipped one entry. Never regenerate it. */
+    @Test
+    void storedRecoveryOfFormat4StillSkipsItsUnpublishedEntry() throws IOException {
+        FileUtils.copyDirectory(
+                Path.of("src/test/resources/recovered-replica").toFile(),
+                group.getDirectory("a").toFile());
+        ReplicaDirectory replica = new ReplicaDirectory(group.getDirectory("a"));
+        assertThat(new CommitFile(replica.getCommitFile(), Runnable::run)
+                        .readPosition()
+                        .index())
+                .isPositive();
+
+        group.startNode("a", List.of("a"));
+
+        assertThat(group.readEntries("a")).containsExactly("question", "next question");
     }
 }

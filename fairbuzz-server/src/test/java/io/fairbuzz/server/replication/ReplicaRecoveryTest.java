@@ -284,7 +284,7 @@ class ReplicaRecoveryTest {
         group.commitEntry("ruling");
         group.killNodes("a", "b");
         for (String nodeId : List.of("b", "c")) {
-            Files.delete(new ReplicaDirectory(group.getDirectory(nodeId)).getCommitFile());
+            writeOutdatedCommitFile(nodeId);
             group.startNode(nodeId, MEMBERS);
         }
 
@@ -338,6 +338,14 @@ class ReplicaRecoveryTest {
         return group.readEntries(survivor);
     }
 
+    /** A power loss leaves such a file. Without any, a recovery would keep the whole log for that reason alone. */
+    private void writeOutdatedCommitFile(String nodeId) {
+        try (var file =
+                new CommitFile(new ReplicaDirectory(group.getDirectory(nodeId)).getCommitFile(), Runnable::run)) {
+            file.scheduleWrite(new LogPosition(1, 1));
+        }
+    }
+
     private void dropRaftRequestsOf(String nodeId) {
         String serverId = RaftNode.createPeerId(nodeId).toString();
         group.interceptor = (receiver, message) -> receiver.equals(nodeId)
@@ -357,7 +365,7 @@ class ReplicaRecoveryTest {
         group.commitEntry("ruling");
         group.killNodes(otherNodes);
         Files.delete(WatermarkFile.findPath(otherNodes[1], group.getDirectory(otherNodes[1])));
-        Files.delete(new ReplicaDirectory(group.getDirectory(otherNodes[1])).getCommitFile());
+        writeOutdatedCommitFile(otherNodes[1]);
         group.interceptor = null;
         group.startNode(otherNodes[1], MEMBERS);
 
@@ -602,6 +610,17 @@ class ReplicaRecoveryTest {
         group.declareLost("c", "a", "b");
 
         assertThat(resetCounts).containsExactly(0);
+    }
+
+    @Test
+    void resetListenerRunsWhenAStoredResetIsLoaded() {
+        recoverSoleSurvivor();
+        group.killNodes("c");
+        group.notifiedResetNodeIds.clear();
+
+        group.startNode("c", MEMBERS);
+
+        assertThat(group.notifiedResetNodeIds).containsExactly("c");
     }
 
     /** Stops all nodes, and gives "a" its disk from a time when it was the only member. */

@@ -52,6 +52,7 @@ final class TestGroup implements AutoCloseable {
     }
 
     final List<String> fatalErrors = new CopyOnWriteArrayList<>();
+    final List<String> notifiedResetNodeIds = new CopyOnWriteArrayList<>();
 
     /** Takes a Raft request and its receiver's node ID, and returns the response, or null to send the request. */
     volatile BiFunction<String, Message, CompletableFuture<Message>> interceptor;
@@ -100,11 +101,12 @@ final class TestGroup implements AutoCloseable {
                 null,
                 meters);
         try {
-            ReplicationService service = new RaftReplicationService(
+            RaftReplicationService service = new RaftReplicationService(
                     interceptRequests(transport),
                     options,
                     meters,
                     (message, cause) -> fatalErrors.add(message + ": " + cause));
+            service.setResetListener(() -> notifiedResetNodeIds.add(nodeId));
             RecordingStateMachine stateMachine = new RecordingStateMachine();
             addresses.put(nodeId, transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
             ReplicatedLog log = service.startGroup("test", getDirectory(nodeId), initialMembers, stateMachine);
