@@ -36,7 +36,8 @@ class StoredFormatIT {
                 new StoredFixture("release-0.2.0"),
                 new StoredFixture("release-0.3.0"),
                 new StoredFixture("release-0.4.0"),
-                new StoredFixture("stored-format-4"));
+                new StoredFixture("stored-format-4"),
+                new StoredFixture("stored-format-4-readings"));
     }
 
     @Test
