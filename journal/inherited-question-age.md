@@ -13,5 +13,5 @@
 - **Test:** `InheritedAgeTest`.
 - **Cost:** One message for each replayed connection with an open question. Such inputs wait for one exchange between replicas,
   or 3 s if two are silent.
-- **Still open:** A replica that got the opening in a snapshot has no bound if the others have restarted; that needs
-  [readings in the snapshot](discarded-age-report.md). [The margin for drift](drift-counted-twice.md) has its own entry.
+- **Later:** A replica that got the opening in a snapshot had no bound if the others had restarted; that needed
+  [readings in the snapshot](discarded-age-report.md#an-opening-inside-a-snapshot). [The margin for drift](drift-counted-twice.md) has its own entry.
