@@ -68,6 +68,19 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Sets {@link ShardState#haveClientsDeparted}. */
+    record MarkDeparture(boolean departed) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_4;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(87).writeBoolean(departed);
+        }
+    }
+
     record UnseatPlayer(String roomId, String playerId) implements LogRecord {
         @Override
         public void write(BinaryWriter writer) {
@@ -514,6 +527,7 @@ public sealed interface LogRecord extends Encodable {
             case 12 -> Ruling.read(reader, 2);
             case 85 -> Ruling.read(reader, Ranking.INCOMPLETE_FORMAT);
             case 86 -> new MarkSessionEnd(reader.readString(), reader.readString(), reader.readBoolean());
+            case 87 -> new MarkDeparture(reader.readBoolean());
             case 13 -> new MarkClock(reader.readLong(), reader.readLong());
             case 14 -> new MarkServedTime(reader.readString(), reader.readInt(), reader.readLong());
             case 120 ->

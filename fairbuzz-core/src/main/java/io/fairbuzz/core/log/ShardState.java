@@ -44,6 +44,7 @@ public final class ShardState {
     private int cappedSeatCount;
     private int openQuestionCount;
     private long openQuestionBytes;
+    private boolean clientsDeparted;
 
     /** Resumes from the last {@link #saveLiveState}, after which the store must not have been written. */
     public ShardState(Archive archive) {
@@ -100,6 +101,10 @@ public final class ShardState {
                 updateRoom(
                         mark.roomId(),
                         room -> updateSeat(room, mark.playerId(), seat -> seat.withSessionEnded(mark.ended())));
+            case LogRecord.MarkDeparture mark -> {
+                clientsDeparted = mark.departed();
+                yield true;
+            }
             case LogRecord.UnseatPlayer unseat ->
                 updateRoom(unseat.roomId(), room -> unseatPlayer(room, unseat.playerId()));
             case LogRecord.OpenQuestion open -> updateRoom(open.roomId(), room -> openQuestion(room, open));
@@ -212,6 +217,11 @@ public final class ShardState {
     /** Counts at most 500 seats of each room. This predicts the entries of a burst, to which a large room adds only two. */
     public int getCappedSeatCount() {
         return cappedSeatCount;
+    }
+
+    /** Returns whether the last client that a primary heard has departed. Snapshots omit this, because false only lengthens waits. */
+    public boolean haveClientsDeparted() {
+        return clientsDeparted;
     }
 
     public int getOpenQuestionCount() {

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.primary;
 
+import io.fairbuzz.core.round.Round;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.LinkedHashSet;
@@ -22,6 +23,7 @@ final class WaitLimits {
     static final long MIN_CHECK_INTERVAL_MICROS = 25_000;
 
     private final Roster roster;
+    private final Round round;
     private final ServiceClock clock;
     private final Consumer<Player> refreshAwaited;
     private final long startedAt;
@@ -29,14 +31,17 @@ final class WaitLimits {
     private final Set<Player> limitedPlayers = new LinkedHashSet<>();
 
     private long cutoffMicros;
-    /** Whether the budget of a player without a gateway fault is used up. */
+    private long leadingReactionMicros;
+    /** Whether the budget of a player without a gateway fault or a presumed fault is used up. */
     private boolean budgetEnded;
 
     /** {@code refreshAwaited} is called for each player for whom {@link #permitsWait} may have changed. */
-    WaitLimits(Roster roster, ServiceClock clock, long cutoffMicros, Consumer<Player> refreshAwaited) {
+    WaitLimits(Roster roster, ServiceClock clock, Round round, Consumer<Player> refreshAwaited) {
         this.roster = roster;
         this.clock = clock;
-        this.cutoffMicros = cutoffMicros;
+        this.round = round;
+        this.cutoffMicros = round.getDecided().getCollectionLimitMicros();
+        this.leadingReactionMicros = round.getDecided().getLeadingReactionMicros();
         this.refreshAwaited = refreshAwaited;
         this.startedAt = clock.readClock();
     }
@@ -48,13 +53,18 @@ final class WaitLimits {
             return true;
         }
         long now = clock.readClock();
-        long remainingMicros = checkBudget(Math.max(startedAt, player.findLastGatewayFault()), now);
+        long since = Math.max(startedAt, player.findLastGatewayFault());
+        player.presence.recordMissedReset(roster.monitor.massDisconnectAt);
+        long ownMicros = shortenRestartedWait(
+                player.presence.computeRemainingMicros(getBudgetMicros(), since, roster.getMaxPresumedMicros(), now));
+        long remainingMicros =
+                roster.monitor.confirmation.checkWait(Math.max(ownMicros, getRemainingBudgetMicros(now)), now);
         if (reloadAllowanceMicros != Timeouts.NEVER) {
             long elapsedMicros = roster.monitor.reloadClock.getElapsedMicros(startedAt, now);
             remainingMicros = Math.min(
                     remainingMicros,
                     Math.max(
-                            cutoffMicros + reloadAllowanceMicros - elapsedMicros,
+                            shortenInheritedWait(cutoffMicros + reloadAllowanceMicros - elapsedMicros),
                             player.presence.getRemainingMinWaitMicros(roster.monitor.reloadClock, now)));
         }
         if (remainingMicros > 0) {
@@ -65,15 +75,18 @@ final class WaitLimits {
     }
 
     /** Applies a fallen cutoff and the end of the budget. Returns the time of the next check. */
-    long checkLimits(long currentCutoffMicros, long now) {
-        if (currentCutoffMicros != cutoffMicros) {
+    long checkLimits(long now) {
+        long currentCutoffMicros = round.getDecided().getCollectionLimitMicros();
+        long currentLeadingMicros = round.getDecided().getLeadingReactionMicros();
+        if (currentCutoffMicros != cutoffMicros || currentLeadingMicros != leadingReactionMicros) {
+            leadingReactionMicros = currentLeadingMicros;
             cutoffMicros = currentCutoffMicros;
             List.copyOf(limitedPlayers).forEach(refreshAwaited);
         }
         if (budgetEnded) {
             return Timeouts.NEVER;
         }
-        long remainingMicros = checkBudget(startedAt, now);
+        long remainingMicros = roster.monitor.confirmation.checkWait(getRemainingBudgetMicros(now), now);
         if (remainingMicros > 0) {
             return now + Math.max(remainingMicros, MIN_CHECK_INTERVAL_MICROS);
         }
@@ -82,13 +95,29 @@ final class WaitLimits {
         return Timeouts.NEVER;
     }
 
-    /** Returns the time until the next check of the budget, or 0 if it has ended. */
-    private long checkBudget(long since, long now) {
-        long remainingMicros = cutoffMicros
+    private long getRemainingBudgetMicros(long now) {
+        return shortenInheritedWait(getBudgetMicros() - roster.monitor.reconnectClock.getElapsedMicros(startedAt, now));
+    }
+
+    private long shortenInheritedWait(long remainingMicros) {
+        return round.getAge().inherited() ? shortenRestartedWait(remainingMicros) : remainingMicros;
+    }
+
+    /**
+     * A restarted wait repeats the whole cutoff, presuming that the fault has withheld the prompt. Near the wall-time limit, it
+     * repeats only the reaction times that can still win.
+     */
+    private long shortenRestartedWait(long remainingMicros) {
+        return Math.clamp(
+                roster.getMaxPresumedMicros(),
+                remainingMicros - (cutoffMicros - leadingReactionMicros),
+                remainingMicros);
+    }
+
+    private long getBudgetMicros() {
+        return cutoffMicros
                 + roster.settings.maxLinkDelayMicros()
                 + Timeouts.RECONNECT_BUDGET_MICROS
-                + 2 * Timeouts.getReconnectExtensionMicros(roster.settings.minAllowanceMicros())
-                - roster.monitor.reconnectClock.getElapsedMicros(since, now);
-        return roster.monitor.confirmation.checkWait(remainingMicros, now);
+                + 2 * Timeouts.getReconnectExtensionMicros(roster.settings.minAllowanceMicros());
     }
 }

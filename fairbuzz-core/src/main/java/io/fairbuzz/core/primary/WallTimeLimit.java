@@ -63,9 +63,9 @@ final class WallTimeLimit {
         return clock.getServiceTime() >= limitAt;
     }
 
-    /** Returns whether one join, followed by the reconnect wait of a failover, could reach the limit. */
-    boolean isWithinMargin() {
-        return clock.getServiceTime() >= limitAt - marginMicros;
+    /** Returns the time until one join, followed by the reconnect wait of a failover, could reach the limit. Negative afterward. */
+    long getMicrosUntilMargin() {
+        return limitAt - marginMicros - clock.getServiceTime();
     }
 
     /** Logs the served time if that is due. Returns the microseconds until the next record or the limit. */

@@ -29,9 +29,12 @@ public final class PathConfirmation {
 
     /** Returns whether a wait is about to end, and no round trip has just been completed. */
     public boolean needsPings(long now) {
-        return confirmedAt < requestedUntil
-                && now < requestedUntil + PING_LEAD_MICROS
-                && now - confirmedAt > CHECK_INTERVAL_MICROS;
+        return confirmedAt < requestedUntil && now < requestedUntil + PING_LEAD_MICROS && isStale(now);
+    }
+
+    /** Returns false if a round trip has just been completed. */
+    public boolean isStale(long now) {
+        return now - confirmedAt > CHECK_INTERVAL_MICROS;
     }
 
     /** Returns the time until the next check of a wait, or 0 if it has ended. {@code remainingMicros} is negative by the time since it ran out. */

@@ -28,6 +28,32 @@ class BlockedJoinTest {
         assertWinAfterRejoin();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {400, 2000, 4000})
+    void playerIsAwaitedDuringRepeatedResetsOfTheirOnlyEndpoint(int periodMillis) {
+        resetEndpointRepeatedly(periodMillis, 36_000);
+        shard.advanceMillis(4000);
+
+        assertWinAfterRejoin();
+    }
+
+    @Test
+    void repeatedResetsOfOneEndpointCannotTakeTheWinner() {
+        resetEndpointRepeatedly(400, 44_000);
+
+        assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
+    }
+
+    private void resetEndpointRepeatedly(int periodMillis, int durationMillis) {
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += periodMillis) {
+            shard.joinPlayer(shard.gatewayA, "neighbor1").session.onClosed(false);
+            shard.joinPlayer(shard.gatewayA, "neighbor2").session.onClosed(false);
+            shard.advanceMillis(periodMillis);
+        }
+    }
+
     @Test
     void repeatedResetsExcuseNoDelayOfAConnectionThatTheyDidNotEnd() {
         fastest.session.onClosed(false);
@@ -215,8 +241,24 @@ class BlockedJoinTest {
         assertWinAfterRejoin();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 35_000, 60_000})
+    void stallOfEveryReplicaStopsTheWaitAlthoughAnotherNodeHearsClients(int stallMillis) {
+        stallEveryReplica(stallMillis);
+
+        assertWinAfterRejoin();
+    }
+
     @Test
-    void stallOfEveryReplicaStopsTheWaitAlthoughAnotherNodeHearsClients() {
+    void clientOfAReplicaEndsTheStall() {
+        stallEveryReplica(30_000);
+        shard.joinSpectators(shard.gatewayB, 1);
+        shard.advanceMillis(16_000);
+
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
+    }
+
+    private void stallEveryReplica(int stallMillis) {
         shard.gatewaysAreReplicas = false;
         shard.joinSpectators(shard.gatewayA, 1);
         TestConnection neighbor = shard.joinPlayer(shard.gatewayB, "neighbor");
@@ -225,9 +267,7 @@ class BlockedJoinTest {
         fastest.session.onClosed(false);
         other.silent = true;
         neighbor.silent = true;
-        shard.advanceMillis(20_000);
-
-        assertWinAfterRejoin();
+        shard.advanceMillis(stallMillis);
     }
 
     @Test

@@ -109,7 +109,7 @@ class CloseCauseTest {
         shard.advanceMillis(300);
         reloaded = reloadsFirst ? reloaded : reloadPage(other, "other");
         reloaded.session.onClosed(true);
-        shard.advanceMillis(reloadsFirst ? 5000 : 17_500);
+        shard.advanceMillis(reloadsFirst ? 5000 : 43_300);
 
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
     }

@@ -9,8 +9,9 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** That no client is heard stops a wait, unless the last one has departed. */
+/** That no client is heard stops a wait, but only for a limited time if the last one has departed. */
 class DepartureTest {
     final ShardFixture shard = new ShardFixture();
     final TestConnection missing = shard.joinPlayer(shard.gatewayB, "missing");
@@ -33,11 +34,11 @@ class DepartureTest {
 
     @ParameterizedTest
     @MethodSource("listDepartures")
-    void lostPlayerIsAwaitedForOneAllowanceIfTheOthersDepart(Consumer<PlayerSession> departure) {
+    void lostPlayerIsAwaitedDuringAPresumedOutageIfTheOthersDepart(Consumer<PlayerSession> departure) {
         missing.session.onClosed(false);
         shard.advanceMillis(2100);
         departure.accept(other.session);
-        shard.advanceMillis(6000);
+        shard.advanceMillis(41_200);
         assertThat(shard.getJudgedRuling(1)).isNull();
 
         assertOtherWinsWithin(400);
@@ -50,7 +51,9 @@ class DepartureTest {
         shard.advanceMillis(2000);
         departure.accept(other.session);
 
-        assertOtherWinsWithin(16_000);
+        shard.advanceMillis(41_300);
+        assertThat(shard.getJudgedRuling(1)).isNull();
+        assertOtherWinsWithin(400);
     }
 
     @Test
@@ -61,7 +64,74 @@ class DepartureTest {
         assertThat(other.ruling).isNull();
         other.session.onClosed(true);
 
-        assertOtherWinsWithin(9000);
+        assertOtherWinsWithin(35_700);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 20_000, 39_000})
+    void lostPlayerWinsAfterAnOutageThatFollowsTheLastDeparture(int outageMillis) {
+        missing.session.onClosed(false);
+        shard.advanceMillis(2100);
+        other.session.onClosed(true);
+        shard.advanceMillis(outageMillis);
+
+        shard.joinPlayer(shard.gatewayA, "missing").session.onClosed(false);
+        TestConnection replacement = shard.joinPlayer(shard.gatewayB, "missing");
+        shard.advanceMillis(900);
+        replacement.sendAnswer(missing.prompt, 200);
+        shard.advanceMillis(200);
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("missing");
+    }
+
+    @Test
+    void leaveSoonAfterALossLeavesAWinner() {
+        missing.session.onClosed(false);
+        shard.advanceMillis(250);
+        other.session.onClosed(true);
+
+        assertOtherWinsWithin(43_500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 15_000, 21_000})
+    void lostPlayerLeavesAWinnerDespiteFailoversAfterTheLastDeparture(int intervalMillis) {
+        missing.session.onClosed(false);
+        shard.advanceMillis(500);
+        other.session.onPlannedClose(false);
+        for (int failoverCount = 0; failoverCount < 2; failoverCount++) {
+            shard.advanceMillis(intervalMillis);
+            shard.failOver();
+        }
+        shard.advanceMillis(42_000 - 2 * intervalMillis);
+        assertThat(shard.getJudgedRuling(1)).isNull();
+
+        assertOtherWinsWithin(17_500); // Two allowances follow a failover if the primary hears no client.
+    }
+
+    @Test
+    void endedSessionIsAwaitedForOneAllowanceAfterAFailover() {
+        missing.session.onPlannedClose(false);
+        other.session.onPlannedClose(false);
+        shard.advanceMillis(500);
+        shard.failOver();
+        shard.advanceMillis(8800);
+        assertThat(shard.getJudgedRuling(1)).isNull();
+
+        assertOtherWinsWithin(1000);
+    }
+
+    @Test
+    void joinWithdrawsTheLoggedDeparture() {
+        missing.session.onClosed(false);
+        shard.advanceMillis(2100);
+        other.session.onClosed(true);
+        shard.advanceMillis(1000);
+        shard.joinPlayer(shard.gatewayA, "missing");
+        shard.advanceMillis(300);
+        shard.gatewayA.paused = true;
+        shard.failOver();
+
+        assertWaitHasStopped();
     }
 
     @Test

@@ -75,7 +75,7 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(slower.ruling).isNull());
     }
 
-    /** Clients could cause the same resets, so they stop no wait while another connection of the shard lasts. */
+    /** One client could cause the same resets, so they lengthen no wait while another connection of the shard lasts. */
     @Test
     void playerIsAwaitedDuringRepeatedResetsOfTheirOnlyEndpoint() {
         TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
@@ -168,6 +168,7 @@ class KnownTimingIssuesTest {
     @Test
     void questionHasAWinnerIfTheOthersLeaveJustAfterALoss() {
         TestConnection slower = openQuestionWithSlowerAnswer();
+        slower.pongDelayMillis = 200;
         player.session.onClosed(false);
         shard.advanceMillis(100);
         slower.session.onClosed(true);
@@ -177,47 +178,16 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
     }
 
-    /** The evidence of the stall ends when the gateways close its connections. */
-    @Test
-    void playerIsAwaitedDuringALongStallOfEveryReplica() {
-        shard.gatewaysAreReplicas = false;
-        shard.joinSpectators(shard.gatewayA, 1);
-        TestConnection neighbor = shard.joinPlayer(shard.gatewayB, "neighbor");
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        neighbor.sendAnswer(400);
-        player.session.onClosed(false);
-        slower.silent = true;
-        neighbor.silent = true;
-        shard.advanceMillis(35_000);
-
-        expectFailure(() -> assertThat(shard.getJudgedRuling(1)).isNull());
-    }
-
     /** No connection remains that could show the outage. */
     @Test
-    void lostPlayerIsAwaitedDuringAnOutageAfterTheLastDeparture() {
+    void lostPlayerIsAwaitedDuringAnOutageOfFiftySecondsAfterTheLastDeparture() {
         TestConnection slower = openQuestionWithSlowerAnswer();
         player.session.onClosed(false);
         shard.advanceMillis(2100);
         slower.session.onClosed(true);
-        shard.advanceMillis(20_000);
+        shard.advanceMillis(50_000);
 
         expectFailure(() -> assertThat(shard.getJudgedRuling(1)).isNull());
-    }
-
-    /** The times of departures are not replicated. */
-    @Test
-    void questionHasAWinnerIfThePrimaryFailsAfterTheLastDeparture() {
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        player.session.onClosed(false);
-        shard.advanceMillis(2100);
-        slower.session.onPlannedClose(false);
-        shard.advanceMillis(500);
-        shard.failOver();
-        shard.advanceMillis(70_000);
-
-        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
-        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
     }
 
     /** A node of release 0.3.0 could not read the record of a session's end. */

@@ -3,6 +3,7 @@ package io.fairbuzz.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.EarlierSessions;
 import io.fairbuzz.core.model.QuestionSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,8 +55,9 @@ class ReloadTest {
         assertThat(other.ruling).isNotNull();
     }
 
-    @Test
-    void reloadIsAwaitedDuringAStallOfEveryConnection() {
+    @ParameterizedTest
+    @ValueSource(ints = {6000, 55_000})
+    void reloadIsAwaitedDuringAStallOfEveryConnection(int stallMillis) {
         TestConnection neighbor = shard.joinPlayer(shard.gatewayB, "neighbor");
         shard.advanceMillis(5000);
         page.session.onPageUnloaded();
@@ -66,22 +68,41 @@ class ReloadTest {
         shard.advanceMillis(100);
         other.silent = true;
         neighbor.silent = true;
-        shard.advanceMillis(6000);
+        shard.advanceMillis(stallMillis);
 
         assertThat(shard.getJudgedRuling(1)).isNull();
     }
 
-    /** Expected to fail: protocol version 3 cannot report an unload. */
-    @Test
-    void reloadIsAwaitedForOneJoinDuringTheUpgrade() {
+    /** A gateway of release 0.3.0 reports an unload as a planned close. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reloadIsAwaitedForOneJoinDuringTheUpgrade(boolean gatewayUpgraded) {
         shard.protocolVersion = 3;
-        page.session.onPageUnloaded();
+        if (gatewayUpgraded) {
+            page.session.onPageUnloaded();
+        } else {
+            page.session.onPlannedClose(false);
+        }
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
         other.sendAnswer(300);
         shard.advanceMillis(4200);
 
-        KnownTimingIssuesTest.expectFailure(() -> assertThat(other.ruling).isNull());
+        assertThat(other.ruling).isNull();
+    }
+
+    /** Expected to fail: protocol version 3 cannot name the earlier sessions, so the page times from the opening. */
+    @Test
+    void reloadThatCrossesThePromptLearnsItsEarlierSessionsDuringTheUpgrade() {
+        shard.protocolVersion = 3;
+        shard.openQuestion(1, 2000);
+        page.session.onPageUnloaded();
+        shard.advanceMillis(1500);
+        TestConnection reloaded = joinSession("session-2");
+
+        assertThat(reloaded.frames).contains("prompt 1");
+        KnownTimingIssuesTest.expectFailure(
+                () -> assertThat(reloaded.earlierSessions).isNotEqualTo(EarlierSessions.UNKNOWN));
     }
 
     @Test
