@@ -99,6 +99,10 @@ export class ConnectionPool {
     this.#standbyMode = standbyMode;
     this.#listener = listener;
     watchNetworkChanges(() => this.#reconnect(), this.#abortController.signal);
+    // Firefox closes with 1001 before `pagehide`. Nodes of 0.3.0 would answer a new frame type with an error.
+    globalThis.addEventListener?.('beforeunload', () => this.send({ type: 'pong', id: 0, unloading: true }), {
+      signal: this.#abortController.signal,
+    });
     // If the page returns from the back/forward cache, the next check reconnects.
     globalThis.addEventListener?.('pagehide', () => this.#closeForUnload(), {
       signal: this.#abortController.signal,

@@ -88,7 +88,7 @@
  */
 
 /** @typedef {{type: 'join', token: string, session_id: string, explicit_leave: boolean}} Join */
-/** @typedef {{type: 'pong', id: number}} Pong */
+/** @typedef {{type: 'pong', id: number, unloading?: boolean}} Pong */
 /** @typedef {{type: 'displayed', question: number}} Displayed */
 /** @typedef {{type: 'answer', question: number, stamp: string, reaction_us: number, choice?: string}} Answer */
 /** @typedef {{type: 'pass', question: number}} Pass */

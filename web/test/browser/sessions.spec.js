@@ -172,13 +172,18 @@ test('a closed page is awaited only until its ordinary deadline', async ({ room,
   expect(performance.now() - openedAtMs).toBeLessThan(7000);
 });
 
-test('pages that close together leave a winner', async ({ room, joinPlayer, browserName }) => {
-  test.skip(browserName === 'firefox', 'Firefox closes with 1001 before pagehide');
-  const [ada, bo] = [await joinPlayer('ada'), await joinPlayer('bo')];
-  await room.openQuestion({ answer_window_ms: 10_000 });
-  await ada.tapButton('Buzz');
-  await expect(ada.outcome).toContainText('Answer saved');
-  await Promise.all([ada, bo].map(({ page }) => page.goto('about:blank')));
+for (const action of ['navigate', 'close']) {
+  test(`pages that ${action} together leave a winner`, async ({ room, joinPlayer }) => {
+    const [ada, bo] = [await joinPlayer('ada'), await joinPlayer('bo')];
+    await room.openQuestion({ answer_window_ms: 10_000 });
+    await ada.tapButton('Buzz');
+    await expect(ada.outcome).toContainText('Answer saved');
+    await Promise.all(
+      [ada, bo].map(({ page }) =>
+        action === 'close' ? page.close({ runBeforeUnload: true }) : page.goto('about:blank'),
+      ),
+    );
 
-  expect((await room.waitForRuling()).winner).toBe('ada');
-});
+    expect((await room.waitForRuling()).winner).toBe('ada');
+  });
+}

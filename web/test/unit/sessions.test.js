@@ -51,6 +51,15 @@ test('pagehide closes with 4005, and a page that is restored continues its sessi
   assert.equal(nextSocket.getSent('answer')[0].reaction_us, 300_000);
 });
 
+test('beforeunload is announced, and closes nothing because it can be cancelled', (context) => {
+  const browser = new FakeBrowser(context);
+  const { socket } = browser.startRound();
+  browser.window.dispatchEvent(new Event('beforeunload'));
+
+  assert.deepEqual(socket.getSent('pong').at(-1), { type: 'pong', id: 0, unloading: true });
+  assert.equal(socket.clientCloseCode, undefined);
+});
+
 test('a leave is stated in a frame, as the join promises', (context) => {
   const { player, socket } = new FakeBrowser(context).startRound();
   player.leave();

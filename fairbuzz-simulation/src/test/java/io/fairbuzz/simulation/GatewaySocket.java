@@ -208,7 +208,7 @@ final class GatewaySocket implements PlayerConnection {
                 handshakes.recordCompletion(this);
                 session = loop.gateway.joinPlayer(this, client.player.room.id, playerId, sessionId);
             }
-            case ClientMessage.Pong(long id) -> session.onPong(id, earliest, latest);
+            case ClientMessage.Pong(long id, boolean _) -> session.onPong(id, earliest, latest);
             case ClientMessage.Displayed(int question) -> session.onDisplayed(question, earliest, latest);
             case ClientMessage.Loaded(int revision) -> session.onMediaLoaded(revision);
             case ClientMessage.Leave _ -> {}

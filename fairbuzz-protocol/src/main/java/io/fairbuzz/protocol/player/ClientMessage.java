@@ -14,7 +14,12 @@ public sealed interface ClientMessage {
         }
     }
 
-    record Pong(long id) implements ClientMessage {}
+    /** With {@code unloading}, it answers no ping, and announces the browser's own {@link CloseCodes#GOING_AWAY}. */
+    record Pong(long id, boolean unloading) implements ClientMessage {
+        public Pong(long id) {
+            this(id, false);
+        }
+    }
 
     record Displayed(int question) implements ClientMessage {}
 

@@ -32,7 +32,10 @@ public final class ClientMessageCodec {
                         fields.getMicros(Field.REACTION_US),
                         getChoice(fields));
             case "displayed" -> new Displayed(fields.getInt(Field.QUESTION));
-            case "pong" -> new Pong(fields.getLong(Field.ID, Long.MIN_VALUE, Long.MAX_VALUE));
+            case "pong" ->
+                new Pong(
+                        fields.getLong(Field.ID, Long.MIN_VALUE, Long.MAX_VALUE),
+                        fields.getBoolean(Field.UNLOADING, false));
             case "pass" -> new Pass(fields.getInt(Field.QUESTION));
             case "loaded" -> new Loaded(fields.getInt(Field.REVISION));
             case "leave" -> new Leave();
@@ -64,6 +67,9 @@ public final class ClientMessageCodec {
             }
         } else if (message instanceof Pong pong) {
             output.appendSyntax("{\"type\":\"pong\",\"id\":").appendNumber(pong.id());
+            if (pong.unloading()) {
+                output.appendSyntax(",\"unloading\":true");
+            }
         } else if (message instanceof Displayed displayed) {
             output.appendSyntax("{\"type\":\"displayed\",\"question\":").appendNumber(displayed.question());
         } else if (message instanceof Pass pass) {

@@ -31,6 +31,7 @@ final class MessageFields {
         SESSION_ID,
         EXPLICIT_LEAVE,
         ID,
+        UNLOADING,
         QUESTION,
         STAMP,
         REACTION_US,
