@@ -22,3 +22,27 @@
   If a connection is reset and all pages then close within 3 s, the question has a winner only after 23.5 s.
 - **Still open:** If the shard's last event is a loss, or no round trip follows it, the nodes read the same as in a proxy's outage, so only "no winner" is never wrong.
   `KnownTimingIssuesTest` has a silence, a reset, 1001 and an early leave.
+
+## An outage after the last departure
+
+That cost was a wrong winner. The nodes read the same whether the lost player has gone or an outage keeps them away, so one rule serves both:
+
+| Rule | The player has gone | An outage |
+|---|---|---|
+| Stop the wait | No winner, in plain use | Never wrong |
+| Run on | A winner after 8 s | Wrong after 8 s |
+| Presume an outage for a limited time (chosen) | A winner 43 s after the window | Wrong after that |
+
+- **Fix.** `Presence.computeRemainingMicros` lengthens a wait by the time in which no client was heard, by at most 40 s, and only until 20 s before
+  the wall-time limit. It never shortens one.
+- **Tests.** `DepartureTest.lostPlayerWinsAfterAnOutageThatFollowsTheLastDeparture`. Three tests there and one in `CloseCauseTest` had the same
+  inputs and required the short wait. They now require the same winner after the long one.
+- **Cost.** On real processes, a question of 4 s took 47 s instead of 9.4. No player is connected then, so only the host waits.
+- **Still open.** A longer outage.
+
+## Others leave just after a loss
+
+A departure counts only after a round trip that followed the loss, and the next ping could be 3 s away. The primary now requests pings when a player
+disconnects during a question, which leaves about 0.2 s plus a round trip (`DepartureTest.leaveSoonAfterALossLeavesAWinner`).
+
+A later loss in another room of the node also cancels a departure. That stays: it is what the crash of the node's proxy looks like.

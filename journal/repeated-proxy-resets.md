@@ -12,7 +12,7 @@ connection disproves the present rule, so resets of only some endpoints stop not
 
 **Test.** `BlockedJoinTest.repeatedResetsOfEveryConnectionStopTheWait`.
 
-## Why resets of only some endpoints stay open
+## Resets of only some endpoints
 
 A connection names its player only in its join, which a slow link never reaches between two resets. So the nodes read the same in two
 histories: the proxy resets a slow player and their neighbors, or that player has gone and the neighbors reset their own connections.
@@ -23,3 +23,14 @@ and a later answer is reported as a `late_winner`.
 **Tried and undone.** A member of a mass disconnect who was still missing got one more join after each further one, for up to 40 s. In a
 scenario with two tokens that reset their own connections every 400 ms, an unrelated lost player then held a question for 42 s instead
 of 16.4 s. With a third token as that player, the question ended after 65 s without a winner, instead of 22.8 s with one.
+
+## The second attempt
+
+The same extension now ends 20 s before the wall-time limit, and does not restart the reconnect budget, so no client can take the winner with it.
+A member of a mass disconnect who has no connection at a later one gets one allowance from then, for up to 40 s.
+
+**Tests.** `playerIsAwaitedDuringRepeatedResetsOfTheirOnlyEndpoint` and `repeatedResetsOfOneEndpointCannotTakeTheWinner` in `BlockedJoinTest`.
+
+**Cost.** Enough players for a mass disconnect, at least two, can lengthen the wait for a lost player of their shard from 16.4 s to 43 s after the window.
+
+**Still open.** Longer resets, and those that fewer players show. One player could cause these, and hold other rooms.
