@@ -16,7 +16,7 @@ final class RejoinMonitor {
 
     private final Set<Player> missingPlayers = new HashSet<>();
     private long faultAt = Long.MIN_VALUE / 2;
-    /** The joins on new connections since {@link #faultAt}. */
+    /** The missing players who have returned on a new connection since {@link #faultAt}. */
     private int joinCount;
 
     private long blockedAt = Long.MIN_VALUE;
@@ -36,8 +36,9 @@ final class RejoinMonitor {
         }
     }
 
-    void recordNewConnection() {
-        joinCount++;
+    /** Call before {@link #removeMissingPlayer}. */
+    void recordNewConnection(Player player) {
+        joinCount += isMissing(player) ? 1 : 0;
     }
 
     void checkJoins(int presentPlayerCount, boolean peerUnresponsive, long now) {
@@ -50,6 +51,10 @@ final class RejoinMonitor {
 
     /** Returns the last time at which a join of {@code player} may have been blocked, or {@code Long.MIN_VALUE}. */
     long findBlockedTime(Player player) {
-        return !missingPlayers.isEmpty() && missingPlayers.contains(player) ? blockedAt : Long.MIN_VALUE;
+        return isMissing(player) ? blockedAt : Long.MIN_VALUE;
+    }
+
+    private boolean isMissing(Player player) {
+        return !missingPlayers.isEmpty() && missingPlayers.contains(player);
     }
 }

@@ -147,6 +147,21 @@ class BlockedJoinTest {
     }
 
     @Test
+    void otherConnectionsDoNotCountAsReturnedPlayers() {
+        shard.joinPlayer(shard.gatewayA, "neighbor");
+        shard.joinPlayer(shard.gatewayA, "returning");
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(2000);
+        shard.joinPlayer(shard.gatewayB, "returning");
+        shard.joinPlayer(shard.gatewayB, "returning");
+        shard.joinSpectators(shard.gatewayB, 2);
+        shard.advanceMillis(30_000);
+
+        assertWinAfterRejoin();
+    }
+
+    @Test
     void drainingPrimaryStopsNoWaitWhileAnotherNodeAcceptsJoins() {
         openQuestionAndAnswer();
         fastest.session.onClosed(false);

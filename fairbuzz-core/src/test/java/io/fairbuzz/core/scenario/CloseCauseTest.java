@@ -40,6 +40,20 @@ class CloseCauseTest {
     }
 
     @Test
+    void reloadIsAwaitedForOneHungAttemptWhileANodeIsUnresponsive() {
+        shard.peerUnresponsive = true;
+        fastest.session.onPageUnloaded();
+        openQuestionAndAnswer();
+        shard.advanceMillis(2000);
+        shard.peerUnresponsive = false;
+        shard.advanceMillis(10_400);
+        assertThat(other.ruling).isNull();
+
+        shard.advanceMillis(400);
+        assertThat(other.ruling).isNotNull();
+    }
+
+    @Test
     void closeOfTheOnlyPageEndsItsWaitAlthoughNoClientIsHeard() {
         other.session.onClosed(true);
         shard.advanceMillis(1000);
