@@ -10,8 +10,8 @@ import { Game, SHORT_ALLOWANCE } from './game.js';
 const WINDOW_MS = 300;
 const DEADLINE_MS = WINDOW_MS + SHORT_ALLOWANCE.max_link_delay_ms;
 const RECONNECT_ALLOWANCE_MS = getReconnectAllowanceMs(SHORT_ALLOWANCE);
-/** A client that was sent a close need not notice a silence first. */
-const REJOIN_MS = RECONNECT_ALLOWANCE_MS - 3600;
+/** A reloading page need not notice a silence first, but must load. */
+const RELOAD_MS = RECONNECT_ALLOWANCE_MS - 900;
 const MAX_SERVICE_LAG_MS = 1500;
 
 /**
@@ -45,8 +45,8 @@ export const WAIT_PROBES = {
   'an ended session is awaited until its ordinary deadline': (cluster) =>
     expectDuration(cluster, DEADLINE_MS, DEADLINE_MS, (client) => client.closeSocket(4005)),
 
-  'a close that a page or a proxy may have sent is awaited for one join': (cluster) =>
-    expectDuration(cluster, REJOIN_MS, REJOIN_MS, (client) => client.closeSocket(1001)),
+  'a close that a page or a proxy may have sent is awaited for one reload': (cluster) =>
+    expectDuration(cluster, RELOAD_MS, RELOAD_MS, (client) => client.closeSocket(1001)),
 
   'a lost player is awaited for one reconnect allowance': (cluster) =>
     expectDuration(cluster, RECONNECT_ALLOWANCE_MS, DEADLINE_MS + RECONNECT_ALLOWANCE_MS, (client) =>

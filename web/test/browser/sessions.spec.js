@@ -166,10 +166,12 @@ test('a closed page is awaited only until its ordinary deadline', async ({ room,
   await room.openQuestion({ answer_window_ms: 1500 });
   const openedAtMs = performance.now();
   await ada.page.goto('about:blank');
-  await room.waitForRuling();
+  const ruling = await room.waitForRuling();
   expect(ada.sentMessages.map(({ type }) => type)).not.toContain('pass');
-  // Without close code 4005 or 1001, the wait is a reconnect allowance of 8.2 s.
-  expect(performance.now() - openedAtMs).toBeLessThan(7000);
+  // Without close code 4005 or 1001, the wait is a reconnect allowance, which ends with players_away.
+  expect(ruling.close_reason).toBe('deadline');
+  // A reload's 7.3 s, and 2.4 s of slack.
+  expect(performance.now() - openedAtMs).toBeLessThan(9700);
 });
 
 for (const action of ['navigate', 'close']) {

@@ -48,13 +48,13 @@ final class WaitLimits {
 
     /** Returns whether {@code player} may still be awaited, and sets their timer to the end of a running limit. */
     boolean permitsWait(Player player) {
+        player.presence.recordMissedReset(roster.monitor.massDisconnectAt);
         long reloadAllowanceMicros = player.presence.getReloadAllowanceMicros();
         if (!budgetEnded && reloadAllowanceMicros == Timeouts.NEVER) {
             return true;
         }
         long now = clock.readClock();
         long since = Math.max(startedAt, player.findLastGatewayFault());
-        player.presence.recordMissedReset(roster.monitor.massDisconnectAt);
         long ownMicros = shortenRestartedWait(
                 player.presence.computeRemainingMicros(getBudgetMicros(), since, roster.getMaxPresumedMicros(), now));
         long remainingMicros =

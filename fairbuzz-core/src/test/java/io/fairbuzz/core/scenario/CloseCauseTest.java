@@ -19,21 +19,21 @@ class CloseCauseTest {
     }
 
     @Test
-    void goingAwayIsAwaitedForOneJoin() {
+    void goingAwayIsAwaitedForOneReload() {
         fastest.session.onGoingAway();
         openQuestionAndAnswer();
-        shard.advanceMillis(4200);
+        shard.advanceMillis(6900);
         assertThat(other.ruling).isNull();
         shard.advanceMillis(200);
         assertThat(other.ruling).isNotNull();
     }
 
     @Test
-    void pagesThatAreUnloadedTogetherAreAwaitedForOneJoin() {
+    void pagesThatAreUnloadedTogetherAreAwaitedForOneReload() {
         shard.joinPlayer(shard.gatewayA, "neighbor").session.onPageUnloaded();
         fastest.session.onPageUnloaded();
         openQuestionAndAnswer();
-        shard.advanceMillis(4200);
+        shard.advanceMillis(6900);
         assertThat(other.ruling).isNull();
         shard.advanceMillis(200);
         assertThat(other.ruling).isNotNull();
@@ -46,7 +46,7 @@ class CloseCauseTest {
         openQuestionAndAnswer();
         shard.advanceMillis(2000);
         shard.peerUnresponsive = false;
-        shard.advanceMillis(10_400);
+        shard.advanceMillis(13_100);
         assertThat(other.ruling).isNull();
 
         shard.advanceMillis(400);
@@ -59,7 +59,7 @@ class CloseCauseTest {
         shard.advanceMillis(1000);
         fastest.session.onGoingAway();
         shard.openQuestion(1, 100);
-        shard.advanceMillis(4800);
+        shard.advanceMillis(7500);
 
         assertThat(shard.getJudgedRuling(1)).isNotNull();
     }
@@ -123,7 +123,7 @@ class CloseCauseTest {
         shard.advanceMillis(300);
         reloaded = reloadsFirst ? reloaded : reloadPage(other, "other");
         reloaded.session.onClosed(true);
-        shard.advanceMillis(reloadsFirst ? 5000 : 43_300);
+        shard.advanceMillis(reloadsFirst ? 7700 : 43_300);
 
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
     }
@@ -139,7 +139,7 @@ class CloseCauseTest {
             shard.advanceMillis(700);
             page.session.onGoingAway();
         }
-        shard.advanceMillis(5000);
+        shard.advanceMillis(7700);
 
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
     }

@@ -132,7 +132,7 @@ class KnownTimingIssuesTest {
         slower.session.onGoingAway();
         shard.advanceMillis(100);
         TestConnection reloaded = shard.joinPlayer(shard.gatewayB, "slower", "session-2");
-        shard.advanceMillis(6000);
+        shard.advanceMillis(8700);
 
         expectFailure(() -> assertThat(reloaded.ruling).isNotNull());
     }

@@ -73,6 +73,30 @@ class ReloadTest {
         assertThat(shard.getJudgedRuling(1)).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reloadIsAwaitedDuringTheRestartOfAProxy(boolean resetsEveryConnection) {
+        page.session.onPageUnloaded();
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(1000);
+        if (resetsEveryConnection) {
+            other.session.onClosed(false);
+        } else {
+            shard.joinPlayer(shard.gatewayA, "neighbor1").session.onGoingAway();
+            shard.joinPlayer(shard.gatewayA, "neighbor2").session.onGoingAway();
+        }
+        shard.advanceMillis(resetsEveryConnection ? 50_000 : 14_000);
+        TestConnection reloaded = joinSession("session-2");
+        shard.advanceMillis(200);
+        assertThat(shard.getJudgedRuling(1)).isNull();
+
+        reloaded.sendAnswer(200);
+        shard.advanceMillis(200);
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("player");
+    }
+
     /** A gateway of release 0.3.0 reports an unload as a planned close. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
