@@ -41,7 +41,7 @@ export class Room {
     await this.#cluster.callApi('PUT', `rooms/${this.roomId}/questions/${question}`, body);
   }
 
-  /** @returns {Promise<{winner: string | null, cutoff_us: number, ranking: RankingEntry[]}>} */
+  /** @returns {Promise<{winner: string | null, close_reason: string, cutoff_us: number, ranking: RankingEntry[]}>} */
   waitForRuling(question = this.#lastQuestion) {
     return this.#cluster.callApi('GET', `rooms/${this.roomId}/questions/${question}/ruling?wait_ms=1000`);
   }
