@@ -6,6 +6,9 @@
 - **Cause.** The old tab holds the seat until the new one has joined, and a hidden tab is timed from the prompt's arrival.
 - **Fix.** A hidden tab that knows of a later session takes no new prompt. It closes its connections as an unload does, so the question awaits the
   new tab, whose time starts at 0. It reconnects if it becomes visible before it is replaced, so a tab that never joins cannot end it.
+- **That fix kept a tab offline**, as a second model tester showed. After the new tab was closed before its join, the old one disconnected at every prompt
+  while hidden, and so missed a question that opened just after it became visible. It now yields only while the later session has no checkpoint,
+  which means visible and running, and for at most 60 s after that session's start.
 - **Cost.** Such a win is unverified, as after a reload. If the new tab never joins, one question waits as for a reload.
 - **Still open.** The prompt can arrive while the new page is still downloading. No script of that page has run, so the old tab cannot tell this from
   any other time that it is hidden. Deferring every hidden tab's prompt would break the documented timing, and hold a room for each player who looks away.

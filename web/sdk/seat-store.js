@@ -1,8 +1,11 @@
+import { hashSessionId } from './session-hash.js';
 /** @import { Welcome } from './messages.js' */
 /** @import { RoundSnapshot } from './round.js' */
 
 const KEY_PREFIX = 'fairbuzz:seat:v1:';
 const CHECKPOINT_KEY_PREFIX = `${KEY_PREFIX}checkpoint:`;
+/** A tab that crashes stores no checkpoint, so it counts as active only for this long after its start. */
+const MAX_JOIN_MS = 60_000;
 const RETENTION_MS = 24 * 60 * 60 * 1000;
 
 /** @typedef {{savedAtEpochMs: number, sessionId?: string, round?: RoundSnapshot, checkpoint?: RoundSnapshot}} SeatRecord */
@@ -80,11 +83,27 @@ export function mayHaveSeat(token) {
 export function recordSessionStart(token, sessionId) {
   const claims = readClaims(token);
   if (!claims || claims.role === 'spectator') return () => false;
-  const key = formatKey(`start:${claims.room_id}`, claims.sub);
+  const key = formatStartKey(claims);
   writeRecord(key, { sessionId });
   // Full storage keeps the ID of an earlier session.
   const isRecorded = readRecord(key)?.sessionId === sessionId;
   return () => isRecorded && (readRecord(key)?.sessionId ?? sessionId) !== sessionId;
+}
+
+/**
+ * Returns whether the last session of `recordSessionStart` is recent, and neither stopped, hidden nor unloaded.
+ * @param {string} token
+ */
+export function isLastSessionActive(token) {
+  const claims = readClaims(token);
+  const start = claims && readRecord(formatStartKey(claims));
+  if (!start?.sessionId || Math.abs(Date.now() - start.savedAtEpochMs) >= MAX_JOIN_MS) return false;
+  return !loadCheckpoint(hashSessionId(start.sessionId));
+}
+
+/** @param {{room_id: string, sub: string}} claims */
+function formatStartKey(claims) {
+  return formatKey(`start:${claims.room_id}`, claims.sub);
 }
 
 /** @param {string} sessionHash */

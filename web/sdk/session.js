@@ -4,7 +4,7 @@ import { Outbox } from './outbox.js';
 import { listEarlierDeliveries, PromptCheckpoint } from './prompt-checkpoint.js';
 import { Round } from './round.js';
 import { updateSummary } from './round-summary.js';
-import { isSpectatorToken, mayHaveSeat, recordSessionStart, SeatStore } from './seat-store.js';
+import { isLastSessionActive, isSpectatorToken, mayHaveSeat, recordSessionStart, SeatStore } from './seat-store.js';
 /** @import { Connection } from './connection.js' */
 /** @import { ConnectionState, FinalState, StandbyMode } from './connection-pool.js' */
 /** @import { EndpointList } from './endpoint-list.js' */
@@ -53,7 +53,7 @@ export class Session {
   #store;
   /** @type {PromptCheckpoint | undefined} A spectator has none. */
   #checkpoint;
-  #hasLaterStart;
+  #isBehindNewerTab;
   #isWelcomed = false;
   /** @type {Round | undefined} */
   round;
@@ -79,7 +79,7 @@ export class Session {
       (message) => this.#pool.send(message),
     );
     const hasLaterStart = recordSessionStart(getToken(), this.#sessionId);
-    this.#hasLaterStart = hasLaterStart;
+    this.#isBehindNewerTab = () => document.hidden && hasLaterStart() && isLastSessionActive(getToken());
     if (!isSpectatorToken(getToken())) this.#checkpoint = new PromptCheckpoint(this.#sessionId, hasLaterStart);
     this.#pool = new ConnectionPool(
       endpoints,
@@ -210,9 +210,8 @@ export class Session {
     }
     this.round?.close();
     // The player is watching a newer tab connect, so this one must neither start the time nor pass.
-    const isBehindNewerTab = () => document.hidden && this.#hasLaterStart();
-    if (isBehindNewerTab()) {
-      this.#pool.suspendConnections(isBehindNewerTab);
+    if (this.#isBehindNewerTab()) {
+      this.#pool.suspendConnections(this.#isBehindNewerTab);
       return;
     }
     const delivery = { earlierDeliveries: listEarlierDeliveries(prompt), joinStopwatch };

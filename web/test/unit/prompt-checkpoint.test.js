@@ -143,10 +143,10 @@ test('a tab continues from a display in the tab that it has just replaced', (con
  */
 function promptFollowedTab(browser, hidden) {
   const oldTab = browser.joinPlayer({ token: TOKEN });
-  browser.document.hidden = hidden;
   const newPlayer = joinRoom({ token: TOKEN, endpoints: ['ws://new.test/v1/play'] });
   const newSocket = browser.getLastSocket();
   browser.window.dispatchEvent(new Event('storage'));
+  browser.document.hidden = hidden; // The tabs share this document, so the second must get no event afterward.
   oldTab.socket.deliverPrompt({ answer_window_ms: 1000 });
   browser.renderFrame();
   browser.advanceTime(2000);
@@ -170,15 +170,30 @@ test('a hidden tab leaves a prompt to a newer tab that is still connecting', (co
 
 test('a tab that left a prompt to a newer tab takes it once it is visible again', (context) => {
   const browser = new FakeBrowser(context);
-  const { oldTab, newPlayer } = promptFollowedTab(browser, true);
-  newPlayer.close();
+  const { oldTab, newSocket } = promptFollowedTab(browser, true);
   browser.document.hidden = false;
   browser.advanceTime(100);
-  browser.getLastSocket().acceptJoin().deliverPrompt();
+  browser.sockets
+    .filter(({ url }) => url !== newSocket.url)
+    .at(-1)
+    ?.acceptJoin()
+    .deliverPrompt();
   browser.renderFrame();
   oldTab.player.answer(browser.createInputEvent());
   assert.equal(oldTab.events.answer[0].reaction_us, 0);
 });
+
+for (const hasCrashed of [false, true]) {
+  test(`a hidden tab takes prompts again after the newer tab has ${hasCrashed ? 'crashed' : 'closed'}`, (context) => {
+    const browser = new FakeBrowser(context);
+    const { oldTab, newPlayer } = promptFollowedTab(browser, true);
+    if (hasCrashed) STEPS['loses later writes'](browser, oldTab);
+    newPlayer.close();
+    browser.advanceTime(hasCrashed ? 58_100 : 100);
+    browser.getLastSocket().acceptJoin().deliverPrompt({ question: 2 });
+    assert.equal(oldTab.events.prompt.length, 1);
+  });
+}
 
 test('a visible tab takes a prompt while a newer tab is connecting', (context) => {
   assert.equal(promptFollowedTab(new FakeBrowser(context), false).oldTab.events.prompt.length, 1);
