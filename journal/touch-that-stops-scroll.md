@@ -8,3 +8,6 @@
 start.
 
 **Test.** "a touch during a scroll answers only if..." in `touch.spec.js`.
+
+The test "a swipe and secondary clicks do not answer, and a tap does" failed in 3 of 30 runs under load. Its swipe sometimes became a fling, so
+its tap stopped a scroll and got no click. It now waits for `scrollend`, and keeps its assertions.

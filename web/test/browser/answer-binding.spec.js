@@ -65,6 +65,9 @@ test('a swipe and secondary clicks do not answer, and a tap does', async ({ page
   await player.showPrompt();
   await page.click('#choice', { button: 'right' });
   await page.click('#choice', { button: 'middle' });
+  const scroll = await page.evaluateHandle(() => ({
+    end: new Promise((resolve) => addEventListener('scrollend', resolve)),
+  }));
   await Promise.all([
     player.sendTouch('touchStart', CHOICE_Y),
     ...[20, 40, 60].map((distance) => player.sendTouch('touchMove', CHOICE_Y - distance)),
@@ -73,6 +76,9 @@ test('a swipe and secondary clicks do not answer, and a tap does', async ({ page
   await player.expectNoAnswer();
   expect(await page.evaluate(() => scrollY)).toBeGreaterThan(0);
 
+  // The swipe can become a fling, and a tap that stops one must not answer.
+  await scroll.evaluate(({ end }) => end.then(() => scrollTo(0, 0)));
+  await player.expectNoAnswer();
   await page.tap('#choice');
   expect((await player.waitForFrame('answer')).choice).toBe('a');
 });
