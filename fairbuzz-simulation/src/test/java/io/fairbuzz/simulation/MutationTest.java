@@ -69,8 +69,8 @@ class MutationTest {
                 "P3_DISTURBANCE_HAS_A_CAUSE.* after only \\[Fault"),
         FORGET_LOGGED_READINGS(
                 "primary/QuestionAges.java",
-                "createInherited(loggedReading,",
-                "createInherited(null,",
+                "convertReading(LogRecord.MarkClock mark) {",
+                "$0 if (true) return null;",
                 "P3_ROUND_TRIP_IS_BOUNDED"),
         SKIP_RECAP_FOR_EXCLUDED_PLAYERS("primary/RulingReplay.java", "|| excluded", "", "no prompt"),
         COUNT_PAUSES_AS_LINK_DELAY(
