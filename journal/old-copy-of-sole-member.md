@@ -11,6 +11,8 @@
   confirm nothing, because other nodes may have replaced them.
 - **The library** elects an only member without a message. `RaftNode` hides that configuration during `init`, and defers the election timer until the rule supports
   the local log. Resuming at admission was wrong: a new test showed the replica electing itself after it had seen the later log.
+- **A regression,** found by a model tester: the rule also tested the outgoing members, so a survivor that was killed while its replacements joined needed `recover`
+  again. It now tests the new members alone (`RecoveryRuleTest.survivorThatRestarts*`).
 - **Cost.** A lone survivor's restart takes 3 s longer. After a reboot, or an upgrade from 0.3.0, it needs `recover` again, which ends its open games.
 - **Not covered.** A group whose map has one member starts at once, so that a single node survives a reboot. `SoleMemberCheck` remains for it. Only restored shards
   grow from there, and they rule nothing.

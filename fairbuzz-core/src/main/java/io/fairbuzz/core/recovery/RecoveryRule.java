@@ -259,9 +259,9 @@ public final class RecoveryRule {
                 .map(ReplicaReport::initialMembers)
                 .max(Comparator.comparingInt(List::size))
                 .orElseThrow();
-        boolean possible = Stream.of(best.members(), best.oldMembers())
-                .anyMatch(memberSet -> memberSet.size() < fullMembers.size()
-                        && !intersectsEveryQuorum(memberSet, computeMinoritySize(fullMembers), reports));
+        // A joint configuration commits nothing without a quorum of its new members.
+        boolean possible = best.members().size() < fullMembers.size()
+                && !intersectsEveryQuorum(best.members(), computeMinoritySize(fullMembers), reports);
         return possible ? fullMembers : List.of();
     }
 

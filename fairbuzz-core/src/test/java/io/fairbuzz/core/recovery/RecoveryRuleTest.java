@@ -248,4 +248,25 @@ class RecoveryRuleTest {
 
         assertThat(rule.evaluateRound(reports.getLast(), reports, true)).isEqualTo(expected);
     }
+
+    @Test
+    void survivorThatRestartsWhileItsReplacementsJoinNeedsOnlyTheirReports() {
+        List<String> members = parseNodes("abc");
+        List<ReplicaReport> reports = members.stream()
+                .map(nodeId -> new ReplicaReport(
+                        nodeId,
+                        1,
+                        new LogPosition(1, 5),
+                        members,
+                        parseNodes("a"),
+                        members,
+                        members,
+                        null,
+                        Stage.CATCHING_UP))
+                .toList();
+        RecoveryRule rule = new RecoveryRule("a", members);
+
+        assertThat(rule.evaluateRound(reports.getFirst(), List.of(), true)).isFalse();
+        assertThat(rule.evaluateRound(reports.getFirst(), reports, true)).isTrue();
+    }
 }
