@@ -13,6 +13,8 @@
   the local log. Resuming at admission was wrong: a new test showed the replica electing itself after it had seen the later log.
 - **A regression,** found by a model tester: the rule also tested the outgoing members, so a survivor that was killed while its replacements joined needed `recover`
   again. It now tests the new members alone (`RecoveryRuleTest.survivorThatRestarts*`).
+- **Also open.** That tester's script stopped a shard once more, when all three nodes were killed before the slow replacements had caught up. The older rule for a wiped
+  majority applies: they could also have committed the final configuration and more without the survivor, and then lost their disks. `groupContinuesAfterARestartBefore*` is expected to fail.
 - **Cost.** A lone survivor's restart takes 3 s longer. After a reboot, or an upgrade from 0.3.0, it needs `recover` again, which ends its open games.
 - **Not covered.** A group whose map has one member starts at once, so that a single node survives a reboot. `SoleMemberCheck` remains for it. Only restored shards
   grow from there, and they rule nothing.

@@ -12,4 +12,5 @@ Found by a tester of membership.
 
 **All founders drained.** A model's lead, reproduced in `DrainedFoundersIT`: with empty disks and only each other as seeds, they formed a second cluster, because no
 node contacts a drained one. While no founder is in service, the control leader now sends them its heartbeats, which arrive within their founding delay of 2 s. That needs
-their addresses, from its map or its seeds. Founders that it cannot reach see exactly what a new cluster's do.
+their addresses, from its map or its seeds. Founders that it cannot reach see exactly what a new cluster's do. A model tester showed that after a change of the other nodes' seeds, and
+`ControlRecoveryTest.emptiedFounders*` is expected to fail.

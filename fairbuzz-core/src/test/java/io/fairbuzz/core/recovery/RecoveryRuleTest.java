@@ -1,6 +1,7 @@
 package io.fairbuzz.core.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -268,5 +269,35 @@ class RecoveryRuleTest {
 
         assertThat(rule.evaluateRound(reports.getFirst(), List.of(), true)).isFalse();
         assertThat(rule.evaluateRound(reports.getFirst(), reports, true)).isTrue();
+    }
+
+    /** Expected to fail: the replacements may instead have committed further entries, and then lost their disks. */
+    @Test
+    void groupContinuesAfterARestartBeforeItsReplacementsHaveStoredAnEntry() {
+        List<String> members = parseNodes("abc");
+        List<ReplicaReport> replacements = parseNodes("bc").stream()
+                .map(nodeId -> new ReplicaReport(
+                        nodeId,
+                        1,
+                        LogPosition.EMPTY,
+                        List.of(),
+                        List.of(),
+                        members,
+                        members,
+                        null,
+                        Stage.COLLECTING,
+                        true,
+                        List.of(),
+                        Incarnations.NONE,
+                        0,
+                        0,
+                        false))
+                .toList();
+        RecoveryRule rule = new RecoveryRule("a", members);
+
+        boolean admitted = rule.evaluateRound(createReport("a", 5, "abc", "a", "abc", null), replacements, true);
+
+        assertThatThrownBy(() -> assertThat(admitted).isTrue(), "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
     }
 }

@@ -1,6 +1,7 @@
 package io.fairbuzz.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.model.ResetEpochs;
 import java.util.List;
@@ -56,6 +57,19 @@ class ControlRecoveryTest {
         fixture.sendHeartbeats();
 
         assertThat(fixture.planner.planChange(ClusterMap.EMPTY)).isNull();
+    }
+
+    /** Expected to fail: founders that no member reaches receive the same heartbeats as those of a new cluster. */
+    @Test
+    void emptiedFoundersThatNoMemberReachesFormNoSecondCluster() {
+        fixture.map = ClusterMap.EMPTY;
+        fixture.replaceControlLeader();
+        fixture.sendHeartbeats();
+
+        MapChange change = fixture.planner.planChange(ClusterMap.EMPTY);
+
+        assertThatThrownBy(() -> assertThat(change).isNull(), "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
