@@ -117,7 +117,7 @@ The ranges from 23,000,000 and 33,000,000 were stopped within a minute, for a fi
 | 98,200,000 | 15,000 | About a1a74cb8 | The same, with one room of up to 4 | 0 |
 | 99,000,000 | 100,000 | The core of a1a74cb8 | None | 99055868 ([a snapshot](discarded-age-report.md#an-opening-inside-a-snapshot)) |
 | 121,000,000 | 75,000, stopped | About 6db34809 | None | 0 |
-| 122,000,000 | 100,000, stopped | a0b1609e | None | 0 |
+| 122,000,000 | 100,000 | a0b1609e | None | 0 |
 
 72082382 was an error of the check. A paused gateway wrote one ruling and paused again, and the player left before it wrote the next.
 The check took the first frame for proof of a working path. It now treats it like a delayed prompt; with only that change, the seed passes.
