@@ -545,7 +545,7 @@ paths:
     get:
       operationId: checkReadiness
       summary: Check that the node has recovered and warmed up
-      parameters: [{$ref: "#/components/parameters/RejectIsolated"}]
+      description: A proxy may add the query reject_isolated=1, which also fails the probe while the node is cut off from every leader.
       security: []
       responses:
         "200":
@@ -556,7 +556,7 @@ paths:
     get:
       operationId: probePlayerEndpoint
       summary: Succeeds while the node accepts joins. With a WebSocket handshake, the path serves the player protocol
-      parameters: [{$ref: "#/components/parameters/RejectIsolated"}]
+      description: A proxy may add the query reject_isolated=1, which also fails the probe while the node is cut off from every leader.
       security: []
       responses:
         "200":
@@ -573,7 +573,6 @@ components:
     PlayerId: {name: player_id, in: path, required: true, schema: {$ref: "#/components/schemas/PlayerId"}}
     Partition: {name: id, in: path, required: true, schema: {type: string}}
     After: {name: after, in: query, description: The next or cursor field of the previous page., schema: {type: string}}
-    RejectIsolated: {name: reject_isolated, in: query, description: 1 fails the probe while the node is cut off from every leader., schema: {type: integer, minimum: 0, maximum: 1, default: 0}}
     ListLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     FeedLimit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
     FencingToken:
