@@ -19,3 +19,5 @@
 - **Cost.** If the two players have really gone, and no other client uses a replica's node, the shard's questions that await them have no
   winner for up to 5 minutes.
 - **Limit.** A new primary lacks the evidence, and has only [that of a node fault](slow-proxy-after-node-fault.md).
+- **A mistake,** found by a model tester of the fix. At first the evidence was also kept for shards that had lost no player, whose later questions
+  had no winner (`earlierSilenceThatHitNoPlayerStopsNoWait`).

@@ -34,3 +34,6 @@ A member of a mass disconnect who has no connection at a later one gets one allo
 **Cost.** Enough players for a mass disconnect, at least two, can lengthen the wait for a lost player of their shard from 16.4 s to 43 s after the window.
 
 **Still open.** Longer resets, and those that fewer players show. One player could cause these, and hold other rooms.
+
+**A mistake,** found by a model tester of the fix. One token that left between its resets counted as several players, and held another room for 47 s.
+The release of a seat now withdraws its disconnect (`ReloadTest.playerWhoLeavesBetweenResetsIsNoMassDisconnect`).

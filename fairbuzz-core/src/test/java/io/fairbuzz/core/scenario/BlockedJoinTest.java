@@ -273,6 +273,21 @@ class BlockedJoinTest {
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
     }
 
+    @Test
+    void earlierSilenceThatHitNoPlayerStopsNoWait() {
+        shard.gatewaysAreReplicas = false;
+        other.session.onClosed(true);
+        shard.advanceMillis(1000);
+        other = shard.joinPlayer(shard.gatewayA, "other");
+        shard.joinSpectators(shard.gatewayB, 2).forEach(spectator -> spectator.silent = true);
+        shard.advanceMillis(25_000);
+        openQuestionAndAnswer();
+        fastest.session.onClosed(false);
+        shard.advanceMillis(8700);
+
+        assertThat(other.frames).endsWith("ruling 1 winner=other RANKED");
+    }
+
     private void stallEveryReplica(int stallMillis) {
         shard.gatewaysAreReplicas = false;
         shard.joinSpectators(shard.gatewayA, 1);

@@ -97,6 +97,51 @@ class ReloadTest {
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("player");
     }
 
+    @Test
+    void reloadIsAwaitedIfThePrimaryFreezesAfterTheLastDeparture() {
+        unloadAndOpenQuestion();
+        other.session.onPageUnloaded();
+        shard.advanceMillis(500);
+        shard.peerUnresponsive = true;
+        shard.failOver();
+        shard.advanceMillis(15_000);
+
+        assertThat(shard.getJudgedRuling(1)).isNull();
+    }
+
+    @Test
+    void lastPagesThatCloseDuringTheUpgradeAreAwaitedForOneReload() {
+        shard.protocolVersion = 3;
+        unloadAndOpenQuestion();
+        other.session.onPageUnloaded();
+        shard.advanceMillis(7500);
+
+        assertThat(shard.getJudgedRuling(1)).isNotNull();
+    }
+
+    @Test
+    void playerWhoLeavesBetweenResetsIsNoMassDisconnect() {
+        unloadAndOpenQuestion();
+        shard.advanceMillis(500);
+        for (int resetCount = 0; resetCount < 35; resetCount++) {
+            shard.joinPlayer(shard.gatewayA, "looping").session.onClosed(false);
+            TestConnection leaving = shard.joinPlayer(shard.gatewayA, "looping");
+            shard.advanceMillis(100);
+            leaving.session.onClosed(true);
+            shard.advanceMillis(100);
+        }
+
+        assertThat(other.ruling).isNotNull();
+    }
+
+    private void unloadAndOpenQuestion() {
+        page.session.onPageUnloaded();
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(200);
+    }
+
     /** A gateway of release 0.3.0 reports an unload as a planned close. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
