@@ -15,3 +15,4 @@
 - **Limit.** Snapshots omit the fact. A replica that starts from a later snapshot, or a failure before the commit, still gives the long wait.
 - **A second mistake,** found by a model tester of the fix. The shorter wait dropped a reloading page's extension for a frozen node, and a slower
   player won (`ReloadTest.reloadIsAwaitedIfThePrimaryFreezesAfterTheLastDeparture`).
+- **Still open.** Each failover restarts two allowances, so failovers late in the wait reach the time limit (`KnownTimingIssuesTest`).
