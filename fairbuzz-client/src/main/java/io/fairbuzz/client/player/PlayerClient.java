@@ -5,7 +5,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollEventLoopGroup;
 import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
@@ -36,9 +36,14 @@ public final class PlayerClient extends AbstractPlayerClient {
 
     @Override
     public void close() {
-        Future<?> termination = eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        try {
+            // A loop that shuts down closes its channels before it runs the remaining tasks, such as a leave.
+            execute(() -> eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS));
+        } catch (RejectedExecutionException alreadyClosed) {
+            return;
+        }
         if (!eventLoop.inEventLoop()) {
-            termination.awaitUninterruptibly();
+            eventLoop.terminationFuture().awaitUninterruptibly();
         }
     }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.SocketFactory;
 import okhttp3.OkHttpClient;
 import okhttp3.WebSocket;
@@ -60,6 +61,28 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
         server.enqueue(new MockResponse().setResponseCode(502));
         server.enqueue(new MockResponse().setResponseCode(502));
         enqueueClose(CloseCodes.TRY_NEXT_ENDPOINT);
+        PlayerSession session = joinAndAnswer();
+        client.execute(session::leaveRoom);
+        assertThat(events.take()).isEqualTo("server read close 1000");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void closeFollowsAQueuedLeave(Transport transport) throws Exception {
+        startServerAndClient(transport, "127.0.0.1");
+        PlayerSession session = joinAndAnswer();
+        client.execute(() -> {
+            // Netty checks for a shutdown after a batch of 64 tasks.
+            for (int index = 0; index < 200; index++) {
+                client.execute(() -> LockSupport.parkNanos(1_000_000));
+            }
+            client.execute(session::leaveRoom);
+            client.close();
+        });
+        assertThat(events.poll(10, TimeUnit.SECONDS)).isEqualTo("server read close 1000");
+    }
+
+    private PlayerSession joinAndAnswer() throws InterruptedException {
         server.enqueue(new MockResponse().withWebSocketUpgrade(new WebSocketListener() {
             @Override
             public void onMessage(WebSocket socket, String text) {
@@ -79,8 +102,7 @@ class PlayerClientTest implements PlayerListener, Connection.Listener {
         }));
         PlayerSession session = client.joinRoom("token", List.of(endpoint), this);
         assertThat(events.take()).isEqualTo("receipt 1");
-        client.execute(session::leaveRoom);
-        assertThat(events.take()).isEqualTo("server read close 1000");
+        return session;
     }
 
     @ParameterizedTest
