@@ -9,7 +9,10 @@ import io.fairbuzz.core.archive.LateWinner;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.log.LogEntry;
+import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,20 @@ class KnownModerationIssuesTest {
         var restarted = new Archive(shard.copySnapshot()).getRoster();
         expectFailure(() ->
                 assertThat(restarted.findEvictionAfter(ROOM, "spectator0", 0)).isNotNull());
+    }
+
+    /** Only the state machine can refuse the record, because a pending one may make it effective. */
+    @Test
+    void refusedDisqualificationDoesNotLogAnErasedId() {
+        eraseLateWinner(shard, "late");
+        List<LogRecord> records = new ArrayList<>();
+        shard.commitListener = entry -> records.addAll(LogEntry.decode(entry).records());
+
+        var reply = shard.submitRequest(new HostRequest.Judge(ROOM, 1, "other", "reason"));
+        shard.advanceMillis(200);
+
+        assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.PLAYER_NOT_FOUND));
+        expectFailure(() -> assertThat(records).noneMatch(LogRecord.Judge.class::isInstance));
     }
 
     /** A leave counts only on the last connection, and the dead one then ends as a loss. */

@@ -119,6 +119,20 @@ class PipelinedCommandTest {
         assertThat(records).noneMatch(LogRecord.SetBan.class::isInstance);
     }
 
+    @Test
+    void aRepeatedOpeningDoesNotLogItsBody() {
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(2000);
+        List<LogRecord> records = new ArrayList<>();
+        shard.commitListener = entry -> records.addAll(LogEntry.decode(entry).records());
+
+        var reply = shard.openQuestion(1, 600);
+        shard.advanceMillis(200);
+
+        assertThat(reply).isCompletedWithValue(new HostReply.Created(true));
+        assertThat(records).isNotEmpty().noneMatch(LogRecord.OpenQuestion.class::isInstance);
+    }
+
     private void createExpiringRoom() {
         shard.submitRequest(
                 new HostRequest.CreateRoom(EXPIRING_ROOM, new RoomSettings(1, 2), new RoomMetadata(null, 20)));
