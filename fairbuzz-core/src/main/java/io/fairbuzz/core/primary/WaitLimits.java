@@ -1,6 +1,5 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.round.Round;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.LinkedHashSet;
@@ -23,7 +22,6 @@ final class WaitLimits {
     static final long MIN_CHECK_INTERVAL_MICROS = 25_000;
 
     private final Roster roster;
-    private final Round round;
     private final ServiceClock clock;
     private final Consumer<Player> refreshAwaited;
     private final long startedAt;
@@ -31,17 +29,14 @@ final class WaitLimits {
     private final Set<Player> limitedPlayers = new LinkedHashSet<>();
 
     private long cutoffMicros;
-    private long leadingReactionMicros;
     /** Whether the budget of a player without a gateway fault or a presumed fault is used up. */
     private boolean budgetEnded;
 
     /** {@code refreshAwaited} is called for each player for whom {@link #permitsWait} may have changed. */
-    WaitLimits(Roster roster, ServiceClock clock, Round round, Consumer<Player> refreshAwaited) {
+    WaitLimits(Roster roster, ServiceClock clock, long cutoffMicros, Consumer<Player> refreshAwaited) {
         this.roster = roster;
         this.clock = clock;
-        this.round = round;
-        this.cutoffMicros = round.getDecided().getCollectionLimitMicros();
-        this.leadingReactionMicros = round.getDecided().getLeadingReactionMicros();
+        this.cutoffMicros = cutoffMicros;
         this.refreshAwaited = refreshAwaited;
         this.startedAt = clock.readClock();
     }
@@ -55,16 +50,15 @@ final class WaitLimits {
         }
         long now = clock.readClock();
         long since = Math.max(startedAt, player.findLastGatewayFault());
-        long ownMicros = shortenRestartedWait(
-                player.presence.computeRemainingMicros(getBudgetMicros(), since, roster.getMaxPresumedMicros(), now));
-        long remainingMicros =
-                roster.monitor.confirmation.checkWait(Math.max(ownMicros, getRemainingBudgetMicros(now)), now);
+        long remainingMicros = roster.monitor.confirmation.checkWait(
+                player.presence.computeRemainingMicros(getBudgetMicros(), since, roster.getMaxPresumedMicros(), now),
+                now);
         if (reloadAllowanceMicros != Timeouts.NEVER) {
             long elapsedMicros = roster.monitor.reloadClock.getElapsedMicros(startedAt, now);
             remainingMicros = Math.min(
                     remainingMicros,
                     Math.max(
-                            shortenInheritedWait(cutoffMicros + reloadAllowanceMicros - elapsedMicros),
+                            cutoffMicros + reloadAllowanceMicros - elapsedMicros,
                             player.presence.getRemainingMinWaitMicros(roster.monitor.reloadClock, now)));
         }
         if (remainingMicros > 0) {
@@ -75,43 +69,22 @@ final class WaitLimits {
     }
 
     /** Applies a fallen cutoff and the end of the budget. Returns the time of the next check. */
-    long checkLimits(long now) {
-        long currentCutoffMicros = round.getDecided().getCollectionLimitMicros();
-        long currentLeadingMicros = round.getDecided().getLeadingReactionMicros();
-        if (currentCutoffMicros != cutoffMicros || currentLeadingMicros != leadingReactionMicros) {
-            leadingReactionMicros = currentLeadingMicros;
+    long checkLimits(long currentCutoffMicros, long now) {
+        if (currentCutoffMicros != cutoffMicros) {
             cutoffMicros = currentCutoffMicros;
             List.copyOf(limitedPlayers).forEach(refreshAwaited);
         }
         if (budgetEnded) {
             return Timeouts.NEVER;
         }
-        long remainingMicros = roster.monitor.confirmation.checkWait(getRemainingBudgetMicros(now), now);
+        long remainingMicros = roster.monitor.confirmation.checkWait(
+                getBudgetMicros() - roster.monitor.reconnectClock.getElapsedMicros(startedAt, now), now);
         if (remainingMicros > 0) {
             return now + Math.max(remainingMicros, MIN_CHECK_INTERVAL_MICROS);
         }
         budgetEnded = true;
         roster.listMembers().forEach(refreshAwaited);
         return Timeouts.NEVER;
-    }
-
-    private long getRemainingBudgetMicros(long now) {
-        return shortenInheritedWait(getBudgetMicros() - roster.monitor.reconnectClock.getElapsedMicros(startedAt, now));
-    }
-
-    private long shortenInheritedWait(long remainingMicros) {
-        return round.getAge().inherited() ? shortenRestartedWait(remainingMicros) : remainingMicros;
-    }
-
-    /**
-     * A restarted wait repeats the whole cutoff, presuming that the fault has withheld the prompt. Near the wall-time limit, it
-     * repeats only the reaction times that can still win.
-     */
-    private long shortenRestartedWait(long remainingMicros) {
-        return Math.clamp(
-                roster.getMaxPresumedMicros(),
-                remainingMicros - (cutoffMicros - leadingReactionMicros),
-                remainingMicros);
     }
 
     private long getBudgetMicros() {
