@@ -4,11 +4,13 @@ import io.fairbuzz.client.host.HostApiException;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.client.host.HostResponse;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.cluster.BackupCheckpoint;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.cluster.ImportProgress;
+import io.fairbuzz.protocol.host.FeedPartitions;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.signing.PublicSigningKey;
 import io.fairbuzz.protocol.signing.SigningKeySet;
@@ -22,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking client of the {@code /v1/cluster} routes. */
@@ -45,11 +48,21 @@ public final class AdminClient implements AutoCloseable {
                 () -> {
                     ClusterStatus status = getStatus();
                     lastStatus.set(status);
-                    return status.controlLeader() != null;
+                    return status.controlLeader() != null && hasAllShards(status);
                 },
                 "a leader of the control group",
                 CONTROL_LEADER_TIMEOUT);
         return Objects.requireNonNull(lastStatus.get());
+    }
+
+    /** A deposed control leader can still report its old map. From version 4 on, the feed partitions come from a confirmed one. */
+    private boolean hasAllShards(ClusterStatus status) throws IOException {
+        return status.protocolVersion() < NodeProtocol.VERSION_4
+                || status.shards().stream()
+                        .map(shard -> String.valueOf(shard.shard()))
+                        .collect(Collectors.toSet())
+                        .containsAll(HostJson.decode(sendRequest("GET", "/v1/feeds"), FeedPartitions.class)
+                                .partitions());
     }
 
     public void setDraining(String nodeId, boolean draining) throws IOException {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class BackupExporterTest {
     private volatile int protocolVersion = 2;
+    private volatile String shardsJson = "{\"shard\": 0}";
 
     @Test
     void startsOverWhenTheProtocolVersionRises(@TempDir Path directory) throws Exception {
@@ -30,13 +31,13 @@ class BackupExporterTest {
         }
     }
 
-    private void saveBackup(Path directory) throws Exception {
+    private int saveBackup(Path directory) throws Exception {
         HttpServer server = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::serveRequest);
         server.start();
         try (var client = new AdminClient(HostClientOptions.of(
                 List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "key"))) {
-            new BackupExporter(client).saveCluster(directory.resolve("backup"));
+            return new BackupExporter(client).saveCluster(directory.resolve("backup"));
         } finally {
             server.stop(0);
         }
@@ -55,14 +56,24 @@ class BackupExporterTest {
         }
     }
 
-    /** The upgrade ends right after the first status. */
+    @Test
+    void savesAShardThatADeposedControlLeaderOmits(@TempDir Path directory) throws Exception {
+        protocolVersion = 4;
+
+        assertThat(saveBackup(directory)).isEqualTo(2);
+    }
+
+    /** The first status lacks shard 1, and the upgrade ends right after it. */
     private void serveRequest(HttpExchange exchange) throws IOException {
         String target = exchange.getRequestURI().toString();
         if (target.equals("/v1/cluster")) {
             String status = """
-                    {"protocol_version": %d, "control_leader": "n1", "shards": [{"shard": 0}]}""".formatted(protocolVersion);
+                    {"protocol_version": %d, "control_leader": "n1", "shards": [%s]}""".formatted(protocolVersion, shardsJson);
+            shardsJson = "{\"shard\": 0}, {\"shard\": 1}";
             protocolVersion = 4;
             sendResponse(exchange, 200, status.getBytes(UTF_8));
+        } else if (target.equals("/v1/feeds")) {
+            sendResponse(exchange, 200, "{\"partitions\": [\"0\", \"1\"]}".getBytes(UTF_8));
         } else if (target.contains("checkpoint_id=")) {
             sendResponse(exchange, 200, new BackupPage(List.of()).encode());
         } else if (target.contains("/backup")) {
