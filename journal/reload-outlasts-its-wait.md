@@ -11,3 +11,5 @@
 - **Tests.** `CloseCauseTest` for the first two, and `ReloadTest.reloadIsAwaitedDuringTheRestartOfAProxy`. The bounds of the tests of the old wait moved by 2.7 s.
 - **Cost.** A page that closes for good holds one question for 7.3 s, or for 15.5 s for as long as any node is frozen or cut off. If the shard's last
   connections break meanwhile, or close together with 1001, the question has no winner.
+  A model tester of the fix showed that one reset in another room suffices. The fix stays, because a wrong winner is worse than none;
+  `ReloadTest.resetOfTheLastConnectionAfterAnUnloadLeavesAWinner` is expected to fail.

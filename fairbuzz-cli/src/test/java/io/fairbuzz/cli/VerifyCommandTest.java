@@ -2,6 +2,7 @@ package io.fairbuzz.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.fairbuzz.protocol.host.HostJson;
@@ -114,6 +115,19 @@ class VerifyCommandTest {
         assertThat(output.toString())
                 .contains("SUPERSEDED certificate room_id=r question=1", "current_winner=null")
                 .doesNotContain("stale");
+    }
+
+    /** Expected to fail: a signature cannot show what followed it. */
+    @Test
+    void namesNoWinnerOfASupersededCertificateAlone() throws IOException {
+        String older = signCertificate(CERTIFICATE.body(), List.of(), "stale");
+
+        assertThat(runVerify(older, "--keys", writeKeys(), "--print-certificates"))
+                .isZero();
+        assertThatThrownBy(
+                        () -> assertThat(output.toString()).doesNotContain("current_winner=stale"),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
     }
 
     @ParameterizedTest

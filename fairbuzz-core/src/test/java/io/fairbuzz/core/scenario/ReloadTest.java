@@ -142,6 +142,21 @@ class ReloadTest {
         shard.advanceMillis(200);
     }
 
+    /** Expected to fail: the primary observes the same as in the outage of a proxy. */
+    @Test
+    void resetOfTheLastConnectionAfterAnUnloadLeavesAWinner() {
+        page.session.onPageUnloaded();
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(1000);
+        other.session.onClosed(false);
+        shard.advanceMillis(70_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        KnownTimingIssuesTest.expectFailure(() -> assertThat(winnerId).isNotNull());
+    }
+
     /** A gateway of release 0.3.0 reports an unload as a planned close. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
