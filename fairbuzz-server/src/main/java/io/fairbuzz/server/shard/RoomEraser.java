@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class RoomEraser implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RoomEraser.class);
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration MIN_RELEASE_INTERVAL = Duration.ofSeconds(30);
     private static final Duration TRUNCATION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration TRUNCATION_POLL_INTERVAL = Duration.ofMillis(10);
     private static final long STEP_TIMEOUT_MINUTES = 5;
@@ -52,6 +53,9 @@ public final class RoomEraser implements AutoCloseable {
     /** By shard, the {@link System#nanoTime} before which no further pass starts. */
     private final Map<Integer, Long> nextPassTimes = new HashMap<>();
 
+    /** Likewise for {@link #releaseObsoleteTables}. */
+    private final Map<Integer, Long> nextReleaseTimes = new HashMap<>();
+
     /** By shard, the snapshots that the last pass replaced. One stays on disk while another node copies it. */
     private final Map<Integer, List<Path>> replacedSnapshots = new ConcurrentHashMap<>();
 
@@ -67,7 +71,9 @@ public final class RoomEraser implements AutoCloseable {
                         "Replicas on this node whose files may still hold data of a deleted room or an erased player")
                 .register(registry);
         long pollMillis = Math.min(interval.toMillis(), MAX_POLL_INTERVAL.toMillis());
-        executor.scheduleWithFixedDelay(this::pollReplicas, pollMillis, pollMillis, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(
+                () -> visitReplicas(this::eraseIfDue), pollMillis, pollMillis, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(() -> visitReplicas(this::releaseObsoleteTables), 1, 1, TimeUnit.SECONDS);
     }
 
     @Override
@@ -94,12 +100,17 @@ public final class RoomEraser implements AutoCloseable {
                 || replacedSnapshots.getOrDefault(shard, List.of()).stream().anyMatch(Files::exists);
     }
 
-    private void pollReplicas() {
+    private interface ReplicaTask {
+        void run(int shard, HostedReplica hosted)
+                throws InterruptedException, ExecutionException, TimeoutException, IOException;
+    }
+
+    private void visitReplicas(ReplicaTask task) {
         for (int shard : cluster.getShardIds()) {
             try {
                 HostedReplica hosted = host.findReplica(shard);
                 if (hosted != null) {
-                    eraseIfDue(shard, hosted);
+                    task.run(shard, hosted);
                 }
             } catch (InterruptedException exception) {
                 Thread.currentThread().interrupt();
@@ -107,6 +118,21 @@ public final class RoomEraser implements AutoCloseable {
             } catch (ExecutionException | TimeoutException | IOException | RuntimeException exception) {
                 LOGGER.warn("The erasure in shard {} will be retried: {}", shard, exception.toString());
             }
+        }
+    }
+
+    /** An idle replica would never replace its snapshot. Runs on the thread of the passes, whose snapshots it must not overlap. */
+    private void releaseObsoleteTables(int shard, HostedReplica hosted)
+            throws InterruptedException, ExecutionException, TimeoutException, IOException {
+        long now = System.nanoTime();
+        if (now - nextReleaseTimes.getOrDefault(shard, now) < 0
+                || hosted.getLog().isRecovering()) {
+            return;
+        }
+        List<Path> snapshots = host.getRaftDirectory(shard).listSnapshots();
+        if (snapshots.size() == 1 && SnapshotTables.hasExcessObsoleteBytes(snapshots.getFirst())) {
+            nextReleaseTimes.put(shard, now + MIN_RELEASE_INTERVAL.toNanos());
+            takeSnapshot(shard, hosted);
         }
     }
 
