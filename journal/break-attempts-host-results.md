@@ -20,9 +20,22 @@ A model tester that wrote none of these fixes tried variations on real processes
 | [Leaderless follower](leaderless-follower.md) | Six stalls or refusals of one node's connections to another | Every node reported a risk |
 | [Repeated events](repeated-events.md) | A stall across 12 judged questions | No prompt, receipt or ruling repeated |
 
-**Only read**, without a finding: [feed overloads](feed-map-overloads.md), [read quorum](read-quorum-during-move.md) and
+A second model tester ran the following at 464d5c04, once each, and found no bug. The "fault run" is described with
+[the attempts on data loss](break-attempts-data-loss.md).
+
+| Fix | Run | Result |
+|---|---|---|
+| [Read quorum](read-quorum-during-move.md) | The partition during a drain of the leader, in place of a follower | All 30 reads at the old leader got 503 |
+| [Snapshot download](snapshot-download.md) | Nine disk errors or kills; see [the attempts on data loss](break-attempts-data-loss.md). No copy was cancelled by an election | Held |
+| [Second restore](second-restore.md) | One file restored twice, and then a backup of the first restored cluster | No shard ID was reused. Rulings of both lost clusters got 410. No feed consumer ran |
+| [Refused erasure](refused-erasure.md) | In the fault run, 1,091 erasures raced an opening that listed the player, who had no seat | The player stayed listed after each of 955 refusals, and after none of 136 successes |
+| [Write after a refusal](write-after-refusal.md) | In the fault run, refused erasures and out-of-order openings were repeated with their keys once they could succeed | All were refused again |
+| [Repeated writes](repeated-writes.md) | In the fault run, 2,843 repetitions of a random earlier ban, unban, invitation, removal, erasure or announcement, with its key | Each got its first status, and changed neither player list nor media |
+| [Skipped ruling](skipped-ruling.md) | Six rulings and a kill of the primary while the winner was offline | The winner got all six |
+| [Repeated opening](repeated-opening-logs-erased-player.md) | After an erasure and a kill of all nodes: equal bodies with and without a key, and a different body, at each node | 200, 200 and 409. A search of the data directories did not find the ID |
+| [Backup from a stale map](backup-from-a-stale-map.md) | `backup` with the paused control leader as its first URL, after two nodes were added; of a restored cluster; after `recover` | The first two restored all 24 rulings, 8 of the new shard. The third saved 3 of 3 shards. Whether the first had met a stale status was not checked |
+
+**Only read**, by the first tester and without a finding: [feed overloads](feed-map-overloads.md) and
 [the example's late answers](example-late-answers.md).
 
-**Not reached:** [snapshot download](snapshot-download.md), [page texts](untrue-page-texts.md), [second restore](second-restore.md),
-[refused erasure](refused-erasure.md), [write after a refusal](write-after-refusal.md), [repeated writes](repeated-writes.md),
-[unread results](unread-results.md) and [skipped ruling](skipped-ruling.md).
+**Not reached:** [page texts](untrue-page-texts.md) and [unread results](unread-results.md).
