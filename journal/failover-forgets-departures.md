@@ -15,13 +15,4 @@
 - **Limit.** Snapshots omit the fact. A replica that starts from a later snapshot, or a failure before the commit, still gives the long wait.
 - **A second mistake,** found by a model tester of the fix. The shorter wait dropped a reloading page's extension for a frozen node, and a slower
   player won (`ReloadTest.reloadIsAwaitedIfThePrimaryFreezesAfterTheLastDeparture`).
-
-## Failovers late in the wait
-
-- **Cause.** Each failover restarts two allowances, and the presumed outage leaves time for only one such restart before the time limit.
-- **Fix.** A primary that follows a departure has at least 20 s, until 40 s after the ordinary limit. The presumed outage does not grow with it.
-- **Considered.** Dropping the restarted wait names a slower winner if the failover broke the lost player's join.
-- **Test.** `DepartureTest.lateFailoversAfterTheLastDepartureExtendTheLimitByAtMostFortySeconds`.
-- **Cost.** The host waits up to 40 s longer. If an invisible outage does outlast all these waits, the question now has a winner without the lost
-  player, as it already had after 43 s without the failovers.
-- **Limit.** Failovers that continue for longer still leave no winner.
+- **Still open.** Each failover restarts two allowances, so failovers late in the wait reach the time limit (`KnownTimingIssuesTest`).

@@ -1,6 +1,5 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.timing.PathClock;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.LinkedHashSet;
@@ -33,8 +32,6 @@ final class WaitLimits {
     /** Whether the budget of a player without a gateway fault or a presumed fault is used up. */
     private boolean budgetEnded;
 
-    private boolean wallTimeLimitReached;
-
     /** {@code refreshAwaited} is called for each player for whom {@link #permitsWait} may have changed. */
     WaitLimits(Roster roster, ServiceClock clock, long cutoffMicros, Consumer<Player> refreshAwaited) {
         this.roster = roster;
@@ -57,32 +54,18 @@ final class WaitLimits {
                 player.presence.computeRemainingMicros(getBudgetMicros(), since, roster.getMaxPresumedMicros(), now),
                 now);
         if (reloadAllowanceMicros != Timeouts.NEVER) {
-            PathClock reloadClock = wallTimeLimitReached && player.presence.isSessionEndCertain()
-                    ? roster.monitor.stallClock
-                    : roster.monitor.reloadClock;
-            long elapsedMicros = reloadClock.getElapsedMicros(startedAt, now);
+            long elapsedMicros = roster.monitor.reloadClock.getElapsedMicros(startedAt, now);
             remainingMicros = Math.min(
                     remainingMicros,
                     Math.max(
                             cutoffMicros + reloadAllowanceMicros - elapsedMicros,
-                            player.presence.getRemainingMinWaitMicros(reloadClock, now)));
+                            player.presence.getRemainingMinWaitMicros(roster.monitor.reloadClock, now)));
         }
         if (remainingMicros > 0) {
             limitedPlayers.add(player);
             player.timer.scheduleNoLaterThan(now + Math.max(remainingMicros, MIN_CHECK_INTERVAL_MICROS));
         }
         return remainingMicros > 0;
-    }
-
-    /**
-     * Stops attributing the reset of the shard's last connection to an outage, for the sessions that hold no answer. One
-     * client can cause that reset, so it must not leave their question without a winner.
-     */
-    void recordWallTimeLimit() {
-        if (!wallTimeLimitReached) {
-            wallTimeLimitReached = true;
-            List.copyOf(limitedPlayers).forEach(refreshAwaited);
-        }
     }
 
     /** Applies a fallen cutoff and the end of the budget. Returns the time of the next check. */

@@ -28,28 +28,23 @@ final class WallTimeLimit {
     private final ServiceClock clock;
     private final long markIntervalMicros;
     private final long openedAt;
-    /** The limit that covers a second answer window, which starts at the end of the first. */
-    private final long repeatedWindowLimitAt;
-    /** This primary does not end the question earlier. It lengthens no wait for a presumed fault. */
-    private final long minLimitAt;
-
+    private final long limitAt;
     private final long marginMicros;
-    private long limitAt;
     private long nextMarkAt;
 
     WallTimeLimit(
-            Roster roster,
+            String roomId,
+            RoomSettings settings,
             Question question,
             QuestionAge age,
             CommitPipeline pipeline,
             ReplicaEnvironment environment,
             ServiceClock clock) {
         long serviceTime = clock.getServiceTime();
-        RoomSettings settings = roster.settings;
         long limitMicros = question.getSettings().answerWindowMicros()
                 + settings.maxLinkDelayMicros()
                 + Timeouts.WALL_TIME_LIMIT_MICROS;
-        this.roomId = roster.roomId;
+        this.roomId = roomId;
         this.question = question.getNumber();
         this.pipeline = pipeline;
         this.environment = environment;
@@ -62,28 +57,10 @@ final class WallTimeLimit {
                 + Timeouts.MAX_BACKOFF_MICROS
                 + 2 * Timeouts.getReconnectExtensionMicros(settings.minAllowanceMicros());
         this.nextMarkAt = serviceTime + markIntervalMicros;
-        this.repeatedWindowLimitAt = openedAt
-                + 2 * question.getSettings().answerWindowMicros()
-                + settings.maxLinkDelayMicros()
-                + marginMicros;
-        if (age.inherited()) {
-            extendForRepeatedWindow();
-        }
-        // A presumed outage lasts until the margin, which covers the reconnect wait of only one failover.
-        this.minLimitAt = roster.monitor.followsDeparture
-                ? Math.min(serviceTime + marginMicros, openedAt + limitMicros + Timeouts.MAX_PRESUMED_FAULT_MICROS)
-                : serviceTime;
-    }
-
-    /** Call when a fault of the service may have restarted a player's answer window. Idempotent. */
-    void extendForRepeatedWindow() {
-        if (!isReached()) {
-            limitAt = Math.max(limitAt, repeatedWindowLimitAt);
-        }
     }
 
     boolean isReached() {
-        return clock.getServiceTime() >= Math.max(limitAt, minLimitAt);
+        return clock.getServiceTime() >= limitAt;
     }
 
     /** Returns the time until one join, followed by the reconnect wait of a failover, could reach the limit. Negative afterward. */
@@ -101,6 +78,6 @@ final class WallTimeLimit {
                 pipeline.proposeRecord(mark);
             }
         }
-        return Math.min(nextMarkAt, Math.max(limitAt, minLimitAt)) - serviceTime;
+        return Math.min(nextMarkAt, limitAt) - serviceTime;
     }
 }

@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -107,24 +106,6 @@ class DepartureTest {
         assertThat(shard.getJudgedRuling(1)).isNull();
 
         assertOtherWinsWithin(17_500); // Two allowances follow a failover if the primary hears no client.
-    }
-
-    @ParameterizedTest
-    @CsvSource({"2, 20000, other", "4, 20000, other", "6, 10000,"})
-    void lateFailoversAfterTheLastDepartureExtendTheLimitByAtMostFortySeconds(
-            int failoverCount, int remainingMillis, String expectedWinner) {
-        missing.session.onClosed(false);
-        shard.advanceMillis(500);
-        other.session.onClosed(true);
-        shard.advanceMillis(28_000);
-        for (int index = 0; index < failoverCount; index++) {
-            shard.advanceMillis(12_000);
-            shard.failOver();
-        }
-        assertThat(shard.getJudgedRuling(1)).isNull();
-        shard.advanceMillis(remainingMillis);
-
-        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo(expectedWinner);
     }
 
     @Test

@@ -205,6 +205,39 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(slower.ruling).isNotNull());
     }
 
+    /** The margin before the wall-time limit covers one restart of the wait. */
+    @Test
+    void questionHasAWinnerAfterTwoFailoversLateInAPresumedOutage() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        shard.advanceMillis(500);
+        slower.session.onClosed(true);
+        shard.advanceMillis(40_000);
+        shard.failOver();
+        shard.advanceMillis(12_000);
+        shard.failOver();
+        shard.advanceMillis(20_000);
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
+    /** The new primary cannot know that the player had the prompt before the failover. */
+    @Test
+    void slowLeadingAnswerWinsAfterAFailoverLateInALongWindow() {
+        TestConnection leading = shard.joinPlayer(shard.gatewayB, "leading");
+        shard.openQuestion(1, 75_000);
+        shard.runAfter(60_000, () -> leading.sendAnswer(60_000));
+        shard.advanceMillis(66_000);
+        shard.gatewayA.paused = true;
+        shard.failOver();
+        shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(85_000);
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+
+        expectFailure(() -> assertThat(winnerId).isEqualTo("leading"));
+    }
+
     private TestConnection openQuestionWithSlowerAnswer() {
         TestConnection slower = shard.joinPlayer(shard.gatewayB, "slower");
         shard.advanceMillis(5000);

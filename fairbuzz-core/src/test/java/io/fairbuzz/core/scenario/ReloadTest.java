@@ -142,42 +142,19 @@ class ReloadTest {
         shard.advanceMillis(200);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void resetOfTheLastConnectionAfterASessionEndLeavesAWinner(boolean unloads) {
-        if (unloads) {
-            page.session.onPageUnloaded();
-        } else {
-            page.session.onPlannedClose(false);
-        }
-        answerAndResetLastConnection();
-
-        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void resetOfTheLastConnectionLeavesNoWinnerIfAClosedSessionMayHoldAnAnswer(boolean wasLost) {
-        if (wasLost) {
-            page.session.onClosed(false);
-            shard.joinPlayer(shard.gatewayA, "player").session.onPlannedClose(false);
-        } else {
-            page.session.onGoingAway();
-        }
-        answerAndResetLastConnection();
-
-        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isNull();
-    }
-
-    private void answerAndResetLastConnection() {
+    /** Expected to fail: the primary observes the same as in the outage of a proxy. */
+    @Test
+    void resetOfTheLastConnectionAfterAnUnloadLeavesAWinner() {
+        page.session.onPageUnloaded();
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
         other.sendAnswer(300);
-        shard.advanceMillis(700);
-        other.session.onClosed(false);
-        shard.advanceMillis(62_000);
-        assertThat(shard.getJudgedRuling(1)).isNull();
         shard.advanceMillis(1000);
+        other.session.onClosed(false);
+        shard.advanceMillis(70_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        KnownTimingIssuesTest.expectFailure(() -> assertThat(winnerId).isNotNull());
     }
 
     /** A gateway of release 0.3.0 reports an unload as a planned close. */

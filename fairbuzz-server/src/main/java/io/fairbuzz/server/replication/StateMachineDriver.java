@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.recovery.Stage;
-import io.fairbuzz.server.storage.StallWatchdog;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -213,8 +212,7 @@ final class StateMachineDriver extends StateMachineAdapter {
                     saved.join();
                     savedDigest.writeFile(Path.of(writer.getPath()));
                     ownerTag.tagSnapshot(Path.of(writer.getPath()));
-                    try (var _ = StallWatchdog.INSTANCE.watchSnapshotSave(writer.getPath());
-                            SnapshotReader previous = node.openLatestSnapshot()) {
+                    try (SnapshotReader previous = node.openLatestSnapshot()) {
                         SnapshotFiles.addAllFiles(writer, previous);
                     }
                 });

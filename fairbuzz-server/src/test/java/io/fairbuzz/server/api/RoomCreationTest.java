@@ -156,7 +156,7 @@ class RoomCreationTest {
         }
     }
 
-    static ClusterView createRestoredView(FakeCluster cluster, IntPredicate isRestoredShard) {
+    private static ClusterView createRestoredView(FakeCluster cluster, IntPredicate isRestoredShard) {
         return (ClusterView) Proxy.newProxyInstance(
                 ClusterView.class.getClassLoader(),
                 new Class<?>[] {ClusterView.class},
