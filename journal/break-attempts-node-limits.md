@@ -16,7 +16,7 @@ exhausted a node's memory or descriptors, so they check behavior, not those boun
 | [Key order](signing-key-order.md) | Each list reversed alone on one node | A risk for token and signing keys, none for API keys |
 | [Certificate chain](truncated-certificate-chain.md) | 12 damaged files and 3 valid layouts | The damaged ones were refused and reported, the valid ones accepted |
 | [Hung disk](hung-disk.md) | All writes hung, with SIGTERM or with recovery after 18 s | Exit 70, or no exit after the recovery; writes continued |
-| | Only writes of store tables set to hang, for over 36 s | Rulings continued, but with no risk and no exit. Open lead: no blocked write was confirmed |
+| | Only writes of store tables set to hang, for over 36 s | Rulings continued, but with no risk and no exit. **Led to [a hung snapshot](hung-snapshot-save.md)** |
 | [Handover](slow-disk-handover.md) | A node restarted with fsyncs of 400 ms | One election in 45 s |
 | [Elections](election-on-slow-disks.md) | Fsyncs of 700 and 1,200 ms, and SIGTERM of the third node | Correct rulings in about 5 s. Many writes got the documented 503 after 3 s |
 | [Store reads](store-access-on-shared-threads.md) | Reads of 3 s under a join, local read, repeated opening and void | Another shard's pings were on time |

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.recovery.Stage;
+import io.fairbuzz.server.storage.StallWatchdog;
 import io.micrometer.core.instrument.Counter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -212,7 +213,8 @@ final class StateMachineDriver extends StateMachineAdapter {
                     saved.join();
                     savedDigest.writeFile(Path.of(writer.getPath()));
                     ownerTag.tagSnapshot(Path.of(writer.getPath()));
-                    try (SnapshotReader previous = node.openLatestSnapshot()) {
+                    try (var _ = StallWatchdog.INSTANCE.watchSnapshotSave(writer.getPath());
+                            SnapshotReader previous = node.openLatestSnapshot()) {
                         SnapshotFiles.addAllFiles(writer, previous);
                     }
                 });

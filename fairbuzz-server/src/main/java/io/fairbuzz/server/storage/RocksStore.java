@@ -163,22 +163,26 @@ public final class RocksStore implements KeyValueStore, AutoCloseable {
 
     /** Writes a checkpoint into the existing {@code targetDirectory}. For any thread, while the database is frozen. */
     public void saveCheckpoint(Path targetDirectory) {
-        runOperation(() -> {
-            // RocksDB requires that the directory does not exist.
-            Path stagingDirectory = targetDirectory.resolve("staging");
-            try (Checkpoint checkpoint = Checkpoint.create(database)) {
-                checkpoint.createCheckpoint(stagingDirectory.toString());
-            }
-            for (Path file : Directories.listFiles(stagingDirectory)) {
-                Files.move(file, targetDirectory.resolve(file.getFileName()));
-            }
-            return Files.deleteIfExists(stagingDirectory);
-        });
+        try (var _ = StallWatchdog.INSTANCE.watchSnapshotSave(directory)) {
+            runOperation(() -> {
+                // RocksDB requires that the directory does not exist.
+                Path stagingDirectory = targetDirectory.resolve("staging");
+                try (Checkpoint checkpoint = Checkpoint.create(database)) {
+                    checkpoint.createCheckpoint(stagingDirectory.toString());
+                }
+                for (Path file : Directories.listFiles(stagingDirectory)) {
+                    Files.move(file, targetDirectory.resolve(file.getFileName()));
+                }
+                return Files.deleteIfExists(stagingDirectory);
+            });
+        }
     }
 
     /** Adds a value to the frozen contents. For any thread. */
     public void putFrozenValue(byte[] key, byte[] value) {
-        writeToDatabase(key, value);
+        try (var _ = StallWatchdog.INSTANCE.watchSnapshotSave(directory)) {
+            writeToDatabase(key, value);
+        }
     }
 
     /** Ends {@link #freezeDatabase}, stores up to {@code maxWriteCount} deferred writes, and returns whether none remains. For the writing thread. */

@@ -16,6 +16,11 @@ public final class StallWatchdog {
     /** Time is counted in ticks of a second, so that a pause of the whole process counts as at most one. */
     static final int TIMEOUT_TICK_COUNT = 30;
 
+    /** A step of a snapshot's save has many disk accesses, and can wait for a compaction. */
+    static final int SNAPSHOT_DELAY_SECONDS = 300;
+
+    private static final String SNAPSHOT_DESCRIPTION = "a snapshot's save";
+
     public static final StallWatchdog INSTANCE = new StallWatchdog(message -> FatalError.halt(message, null));
 
     static {
@@ -42,8 +47,24 @@ public final class StallWatchdog {
 
     /** Watches the calling thread. An operation within another counts as part of that one. */
     public Scope watchOperation(String description, Object location) {
+        return watchOperation(new Operation(description, location, tickCount.get()));
+    }
+
+    /**
+     * Like {@link #watchOperation}, but does not count the first {@link #SNAPSHOT_DELAY_SECONDS}. Each save in progress
+     * adds one timeout, because the flushes of all stores share a queue.
+     */
+    public Scope watchSnapshotSave(Object location) {
+        long saveCount = operations.values().stream()
+                .filter(operation -> operation.description.equals(SNAPSHOT_DESCRIPTION))
+                .count();
+        long startTick = tickCount.get() + SNAPSHOT_DELAY_SECONDS + saveCount * TIMEOUT_TICK_COUNT;
+        return watchOperation(new Operation(SNAPSHOT_DESCRIPTION, location, startTick));
+    }
+
+    private Scope watchOperation(Operation operation) {
         Thread thread = Thread.currentThread();
-        boolean nested = operations.putIfAbsent(thread, new Operation(description, location, tickCount.get())) != null;
+        boolean nested = operations.putIfAbsent(thread, operation) != null;
         return nested ? () -> {} : () -> operations.remove(thread);
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fairbuzz.core.archive.KeyRange;
 import io.fairbuzz.core.archive.KeyValueStore;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,25 @@ class RocksStoreTest {
 
     static byte[] toBytes(int value) {
         return new byte[] {(byte) value};
+    }
+
+    @Test
+    void watchdogReportsACheckpointThatExceedsItsDelay() throws IOException {
+        Path checkpoint = Files.createDirectory(directory.resolve("checkpoint"));
+        List<Integer> stallMillis = new ArrayList<>();
+        // The proxy runs within the save, and moves the start of the thread's watched operation 10 s into the past.
+        Path observedPath = (Path) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Path.class}, (_, method, arguments) -> {
+                    StallWatchdog.INSTANCE.postponeTimeout(-10);
+                    stallMillis.add(StallWatchdog.INSTANCE.getStallMillis());
+                    StallWatchdog.INSTANCE.postponeTimeout(StallWatchdog.SNAPSHOT_DELAY_SECONDS);
+                    return method.invoke(checkpoint, arguments);
+                });
+        try (var store = new RocksStore(directory.resolve("store"))) {
+            store.saveCheckpoint(observedPath);
+        }
+
+        assertThat(stallMillis).isNotEmpty().doesNotContain(0);
     }
 
     @Test

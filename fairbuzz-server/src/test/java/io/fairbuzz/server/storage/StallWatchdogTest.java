@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +15,21 @@ class StallWatchdogTest {
 
     private void runTicks(int tickCount) {
         IntStream.range(0, tickCount).forEach(_ -> watchdog.runTick());
+    }
+
+    @Test
+    void reportsASnapshotSaveAfterItsDelayAndOneTimeoutForEachEarlierSave() {
+        try (var executor = Executors.newSingleThreadExecutor()) {
+            try (var _ = watchdog.watchSnapshotSave("first")) {
+                CompletableFuture.runAsync(() -> watchdog.watchSnapshotSave("second"), executor)
+                        .join();
+            }
+            runTicks(StallWatchdog.SNAPSHOT_DELAY_SECONDS + 2 * StallWatchdog.TIMEOUT_TICK_COUNT);
+            assertThat(stalls).isEmpty();
+
+            runTicks(1);
+            assertThat(stalls).singleElement().asString().startsWith("a snapshot's save in second");
+        }
     }
 
     @Test
