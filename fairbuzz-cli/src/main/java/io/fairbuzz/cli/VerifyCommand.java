@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "verify",
         description =
-                "Checks the order, winner, digest and signature of exported rulings, offline. Exits 1 if any check fails. Reports a certificate as SUPERSEDED if another of its question has more judgements. final=true means that the room was closed, so that no judgement can follow.")
+                "Checks the order, winner, digest and signature of exported rulings, offline. Exits 1 if any check fails. Reports a certificate as SUPERSEDED if another of its question has more judgements. final=true means that the room was closed, so that no judgement can follow: such a certificate fails if another has more.")
 final class VerifyCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
@@ -91,6 +91,7 @@ final class VerifyCommand implements Callable<Integer> {
             String question,
             String digest,
             List<@Nullable String> judgedPlayerIds,
+            boolean roomClosed,
             String outcome,
             @Nullable String json) {}
 
@@ -140,6 +141,7 @@ final class VerifyCommand implements Callable<Integer> {
                     content.judgements().stream()
                             .<@Nullable String>map(Judgement::playerId)
                             .toList(),
+                    content.roomClosed(),
                     "voided=" + content.voided() + " current_winner=" + content.winner()
                             + (content.judgementsMayBeMissing() ? " judgements_may_be_missing=true" : "") + " final="
                             + content.roomClosed(),
@@ -166,6 +168,10 @@ final class VerifyCommand implements Callable<Integer> {
         } else if (!checked.digest().equals(newest.digest())
                 || !checked.judgedPlayerIds().equals(newest.judgedPlayerIds().subList(0, judgementCount))) {
             reportFailure(subject + details + ": another certificate has a different digest or different judgements");
+        } else if (checked.roomClosed()
+                && judgementCount < newest.judgedPlayerIds().size()) {
+            reportFailure(subject + details + ": final=true, but another certificate has judgement_count="
+                    + newest.judgedPlayerIds().size() + "; a restore or a recovery has lost the close or a judgement");
         } else if (judgementCount < newest.judgedPlayerIds().size()) {
             printLine("SUPERSEDED " + subject + details + ": another certificate has judgement_count="
                     + newest.judgedPlayerIds().size());

@@ -117,6 +117,21 @@ class VerifyCommandTest {
                 .doesNotContain("stale");
     }
 
+    /** A restore can lose the close of a room, or a judgement before its second close. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsAFinalCertificateThatLacksAJudgement(boolean isRestored) throws IOException {
+        String closed = encodeJson(signer.signCertificate(
+                new Certificate("r", 1, DIGEST, null, List.of(), false, "stale", isRestored, true)));
+        String judged = encodeJson(signer.signCertificate(CERTIFICATE));
+        for (String content : List.of(closed + judged, judged + closed)) {
+            assertThat(runVerify(content, "--keys", writeKeys())).isEqualTo(1);
+        }
+        assertThat(output.toString())
+                .contains("FAIL certificate room_id=r question=1", "final=true, but another")
+                .doesNotContain("SUPERSEDED", "stale");
+    }
+
     /** Expected to fail: a signature cannot show what followed it. */
     @Test
     void namesNoWinnerOfASupersededCertificateAlone() throws IOException {
