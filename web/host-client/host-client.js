@@ -529,11 +529,19 @@ export class HostClient {
       });
       if (!response) return results; // The other rooms have opened, and these keep their retryable status.
       for (const [responseIndex, index] of pendingIndexes.entries()) results[index] = response.results[responseIndex];
-      pendingIndexes = pendingIndexes.filter((index) => RETRYABLE_STATUSES.includes(results[index].status));
+      pendingIndexes = pendingIndexes.filter((index) => isRetryable(results[index]));
       if (pendingIndexes.length === 0 || performance.now() >= deadlineMs) return results;
       await sleep(computeBackoffMs(attemptCount), options?.signal);
     }
   }
+}
+
+/**
+ * `data_may_be_lost` is permanent, and retrying it would withhold the other rooms' results.
+ * @param {Api.OpenResult} result
+ */
+function isRetryable({ status, code }) {
+  return RETRYABLE_STATUSES.includes(status) && code !== 'data_may_be_lost';
 }
 
 /** crypto.randomUUID() is unavailable on http: origins other than localhost. */

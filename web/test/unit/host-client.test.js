@@ -226,6 +226,22 @@ test('a bulk opening ends at its timeout with the results so far', async (contex
   assert.ok(performance.now() < endMs + 3000);
 });
 
+test('a bulk opening does not retry a lost room', async (context) => {
+  const rooms = ['r0', 'r1'].map((room_id) => ({ room_id, question: 1 }));
+  const lost = { ...rooms[0], status: 503, code: 'data_may_be_lost' };
+  const opened = { ...rooms[1], status: 201 };
+  const node = await startFakeNode(context, ({ body }, index) => {
+    const other = index === 0 ? { ...rooms[1], status: 503, code: 'unavailable' } : opened;
+    return { body: { results: body.rooms.length === 2 ? [lost, other] : [other] } };
+  });
+
+  assert.deepEqual(await createHost([node]).openQuestions(rooms, { prompt: 'Go' }), [lost, opened]);
+  assert.deepEqual(
+    node.requests.map(({ body }) => body.rooms.length),
+    [2, 1],
+  );
+});
+
 test('splits a bulk opening, and retries only the rooms that were unavailable', async (context) => {
   /** @type {Record<string, number[]>} */
   const failures = { r1: [503], r2: [409] };

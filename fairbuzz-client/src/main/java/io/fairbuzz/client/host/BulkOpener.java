@@ -18,7 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** Splits a bulk opening into requests within the API's limits, and repeats each for its rooms with 429 or 503. */
+/** Splits a bulk opening into requests within the API's limits, and repeats each for its retryable results. */
 final class BulkOpener {
     private static final Executor RETRY_DELAY =
             CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Runnable::run);
@@ -84,7 +84,7 @@ final class BulkOpener {
             String key,
             long deadlineNanos) {
         List<BulkOpenRoom> rooms = IntStream.range(0, results.size())
-                .filter(index -> HostResponse.isRetryable(results.get(index).status()))
+                .filter(index -> isRetryable(results.get(index)))
                 .mapToObj(requestedRooms::get)
                 .toList();
         if (rooms.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
@@ -95,10 +95,15 @@ final class BulkOpener {
                 .thenApply(retryResults -> {
                     Iterator<BulkOpenResult> replacements = retryResults.iterator();
                     return results.stream()
-                            .map(result -> HostResponse.isRetryable(result.status()) ? replacements.next() : result)
+                            .map(result -> isRetryable(result) ? replacements.next() : result)
                             .toList();
                 })
                 // The other rooms have opened, and these keep their retryable status.
                 .exceptionally(failure -> results);
+    }
+
+    /** {@code data_may_be_lost} is permanent, and retrying it would withhold the other rooms' results. */
+    private static boolean isRetryable(BulkOpenResult result) {
+        return HostResponse.isRetryable(result.status()) && !"data_may_be_lost".equals(result.code());
     }
 }

@@ -188,7 +188,7 @@ public final class HostClient implements AutoCloseable {
 
     /**
      * Opens {@code body} in any number of distinct {@code rooms}, and returns each one's result, in order. A room's
-     * 429 or 503 is retried until the retry timeout; check every {@link BulkOpenResult#status()}.
+     * 429 or 503, except {@code data_may_be_lost}, is retried until the retry timeout; check every {@link BulkOpenResult#status()}.
      */
     public CompletableFuture<List<BulkOpenResult>> openQuestions(List<OpenedQuestion> rooms, QuestionBody body) {
         return bulkOpener.openQuestions(

@@ -438,6 +438,29 @@ class HostClientTest {
     }
 
     @Test
+    void bulkOpeningDoesNotRetryALostRoom() throws Exception {
+        BulkOpenResult lost = new BulkOpenResult("r0", 1, 503, "data_may_be_lost", null);
+        BulkOpenResult unavailable = new BulkOpenResult("r1", 1, 503, "unavailable", null);
+        BulkOpenResult opened = new BulkOpenResult("r1", 1, 201, null, null);
+        List<Integer> batchSizes = new CopyOnWriteArrayList<>();
+        client = new HostClient(startNodes(1, exchange -> {
+                    List<BulkOpenRoom> batch = HostJson.decode(
+                                    exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
+                            .rooms();
+                    BulkOpenResult other = batchSizes.isEmpty() ? unavailable : opened;
+                    batchSizes.add(batch.size());
+                    sendJson(
+                            exchange,
+                            200,
+                            new BulkOpenResponse(batch.size() == 2 ? List.of(lost, other) : List.of(other)));
+                })
+                .withTimeouts(Duration.ofSeconds(20), Duration.ofSeconds(20)));
+        List<OpenedQuestion> rooms = List.of(new OpenedQuestion("r0", 1), new OpenedQuestion("r1", 1));
+        assertThat(client.openQuestions(rooms, QuestionBody.of("?")).get()).containsExactly(lost, opened);
+        assertThat(batchSizes).containsExactly(2, 1);
+    }
+
+    @Test
     void splitsABulkOpeningAndRetriesOnlyUnavailableRooms() throws Exception {
         List<Integer> batchSizes = new CopyOnWriteArrayList<>();
         Set<String> queries = ConcurrentHashMap.newKeySet();
