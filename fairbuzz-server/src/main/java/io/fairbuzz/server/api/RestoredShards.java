@@ -27,7 +27,7 @@ final class RestoredShards {
     private final ShardCalls shards;
     private final ClusterView cluster;
     private final Executor pollDelay;
-    /** A finished restore never changes. */
+    /** Describes the backup, but not the current phase: a recovery can lose the end of a restore. */
     private final Map<Integer, HostReply.RestoreState> finishedStates = new ConcurrentHashMap<>();
 
     /** Polls until every restore has finished, or {@code workers} discards its tasks. */
@@ -117,10 +117,6 @@ final class RestoredShards {
     }
 
     private CompletableFuture<HostReply.RestoreState> readState(int shard) {
-        HostReply.RestoreState finished = finishedStates.get(shard);
-        if (finished != null) {
-            return CompletableFuture.completedFuture(finished);
-        }
         return shards.callRooms(shard, new HostRequest.GetRestoreState()).thenApply(reply -> {
             HostReply.RestoreState state = (HostReply.RestoreState) reply;
             if (state.progress().phase() == RestoreProgress.Phase.FINISHED) {

@@ -156,7 +156,7 @@ class RoomCreationTest {
         }
     }
 
-    private static ClusterView createRestoredView(FakeCluster cluster, IntPredicate isRestoredShard) {
+    static ClusterView createRestoredView(FakeCluster cluster, IntPredicate isRestoredShard) {
         return (ClusterView) Proxy.newProxyInstance(
                 ClusterView.class.getClassLoader(),
                 new Class<?>[] {ClusterView.class},
