@@ -88,6 +88,21 @@ class LateWinnerTest {
         assertThat(listReported()).isEmpty();
     }
 
+    /** Expected to fail: the erasure deletes the reaction time of an unreported late answer. */
+    @Test
+    void disqualificationReportsAnErasedLateAnswerThatBeatsTheSuccessor() {
+        sendAnswer(late, 400, "a");
+        shard.submitRequest(new HostRequest.ErasePlayer(ShardFixture.ROOM, "late"));
+        shard.advanceMillis(200);
+        assertThat(shard.getJudgedRuling(1).lateWinners()).isEmpty();
+
+        shard.judgeQuestion("first");
+
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("second");
+        KnownTimingIssuesTest.expectFailure(
+                () -> assertThat(shard.getJudgedRuling(1).lateWinners()).containsExactly(new LateWinner("", 400_000)));
+    }
+
     @Test
     void deletionErasesIt() {
         sendAnswer(late, 250, "a");
