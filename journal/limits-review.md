@@ -22,7 +22,7 @@ A model that wrote none of these checks compared each item with the code, the ma
 | A diverged store can take days to detect | Open limit | A full comparison reads the whole store. Applied entries are compared within seconds, and each replica checks a ruling's digest as it applies it |
 
 `KnownLimitsTest`, `StoreDigestTest`, `AuthorityRotationTest` and `media.test.js` have the expected failures of these limits.
-A second token or device, the old clients, SOFAJRaft's lock and the two rows on waits have none.
+[A later review](remaining-limits.md) added those of a second token or device, SOFAJRaft's lock and the waits. The old clients have none.
 
 ## Unexplained runs
 

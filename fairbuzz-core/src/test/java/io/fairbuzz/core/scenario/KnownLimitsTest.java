@@ -49,6 +49,23 @@ class KnownLimitsTest {
     }
 
     @Test
+    void playerWhoReadsThePromptOnAFasterLinkIsFlagged() {
+        TestConnection secondDevice = shard.joinPlayer(shard.gatewayA, "second-token");
+        player.pongDelayMillis = 600;
+        shard.advanceMillis(120_000);
+        shard.openQuestion(1, 5000);
+        shard.runAfter(400, () -> rival.sendAnswer(400));
+        shard.runAfter(500, () -> secondDevice.sendAnswer(500));
+        // The reaction takes 500 ms, and each direction of the player's link 300 ms.
+        shard.runAfter(500 + 300, () -> player.sendAnswer(500 - 300));
+        shard.advanceMillis(1300);
+
+        assertThat(rival.ruling.summary().winner()).isEqualTo("player");
+        assertThat(rival.ruling.summary().winnerVerified()).isFalse();
+        expectFailure(() -> assertThat(rival.ruling.winner().flags()).isNotEmpty());
+    }
+
+    @Test
     void answerThatIsForgedAfterTheRulingIsNoLateWinner() {
         player.answersControlPings = false;
         shard.openQuestion(1, 600);

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.scenario;
 
+import static io.fairbuzz.core.scenario.KnownTimingIssuesTest.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.host.HostReply;
@@ -42,6 +43,19 @@ class SeatBudgetTest {
             shard.advanceMillis(20_000);
         }
         assertThat(countSeats()).isEqualTo(3);
+    }
+
+    /** Expected to fail: a replica cannot refuse the seats that a primary with a larger heap has committed. */
+    @Test
+    void replicaWithASmallerHeapStaysWithinItsBudget() {
+        shard.maxSeatCount = 8;
+        for (int index = 0; index < 5; index++) {
+            shard.joinPlayer(shard.gatewayA, "player" + index);
+        }
+        shard.maxSeatCount = 2;
+        shard.failOver();
+
+        expectFailure(() -> assertThat(shard.getSeatBudgetUsage()).isLessThanOrEqualTo(1));
     }
 
     @Test

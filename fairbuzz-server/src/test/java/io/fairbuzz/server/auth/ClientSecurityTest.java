@@ -396,6 +396,17 @@ class ClientSecurityTest {
                 .contains("stamp_key");
     }
 
+    /** Expected to fail: a key file does not show whether its {@code stamp_key} has ever signed a certificate. */
+    @Test
+    void generatedKeysDoNotTrustTheStampKey() {
+        Certificate content = new Certificate("r", 1, "00", null, List.of(), false, "ana");
+        SignedCertificate signed = createSigner(List.of(), null).signCertificate(content);
+        SigningKeySet publicKeys = new CertificateSigner(keys).getPublicKeys();
+
+        assertThatThrownBy(() -> assertThatThrownBy(() -> signed.verify(publicKeys)))
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void publishesTheDerivedKeyAfterSigningKeysAreAddedUntilItIsWithdrawn() throws Exception {
         Certificate content = new Certificate("r", 1, "00", null, List.of(), false, "ana");

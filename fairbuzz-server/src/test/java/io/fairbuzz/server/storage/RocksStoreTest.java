@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fairbuzz.core.archive.KeyRange;
 import io.fairbuzz.core.archive.KeyValueStore;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
 
 class RocksStoreTest {
     @TempDir
@@ -105,6 +108,30 @@ class RocksStoreTest {
             assertThat(viewsClosed).isDone();
             assertThatThrownBy(() -> scanValues(view)).hasMessageContaining("is closed");
             view.close();
+        }
+    }
+
+    /** Expected to fail: RocksDB bounds its memory by blocking writes, such as an erasure's, that outrun a flush. */
+    @Test
+    void writesDoNotWaitForASlowFlush() throws Exception {
+        try (var store = new RocksStore(directory.resolve("store"))) {
+            Field field = RocksStore.class.getDeclaredField("database");
+            field.setAccessible(true);
+            RocksDB database = (RocksDB) field.get(store);
+            database.pauseBackgroundWork();
+            CompletableFuture<Void> writes = CompletableFuture.runAsync(() -> {
+                for (int index = 0; index < 64; index++) {
+                    store.put(toBytes(index), new byte[1 << 20]);
+                }
+            });
+            while (!writes.isDone() && database.getLongProperty("rocksdb.is-write-stopped") == 0) {
+                Thread.sleep(10);
+            }
+            boolean completedBeforeFlush = writes.isDone();
+            database.continueBackgroundWork();
+            writes.join();
+
+            assertThatThrownBy(() -> assertThat(completedBeforeFlush).isTrue()).isInstanceOf(AssertionError.class);
         }
     }
 
