@@ -8,4 +8,11 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>fairbuzz-core</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Fills three nodes with {@code -Danswers=N} answers, then measures disk use, reads and a restart. The production state
  * machine plays the rounds without sockets, and its writes reach the nodes through the restore route in their original order.
+ * {@code bench/storage-scale} compares the printed times with their limits.
  */
 @Tag("slow")
 class StorageScaleIT {
@@ -111,7 +112,7 @@ class StorageScaleIT {
     }
 
     @Test
-    void storedAnswersSlowNeitherReadsNorRestarts() throws Exception {
+    void storedAnswersAreCompactAndReadableAfterRestarts() throws Exception {
         LocalCluster.initializeDirectory(
                 directory, 3, Map.of("cluster.read_only_shards", "0,1,2", "cluster.first_shard_id", "3"));
         try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory, 3))) {
@@ -132,16 +133,14 @@ class StorageScaleIT {
             double bytesPerAnswer =
                     (double) measureDiskBytes(Path.of(manifest.nodes().getLast().dataDir())) / answerCount;
             System.out.printf(
-                    "answers=%d bytes_per_answer=%.1f read_p50_us=%d read_p99_us=%d empty_restart_ms=%s full_restart_ms=%s%n",
+                    "answers=%d bytes_per_answer=%.1f read_p50_us=%d read_p99_us=%d empty_restart_ms=%d full_restart_ms=%d%n",
                     answerCount,
                     bytesPerAnswer,
                     reads.get(reads.size() / 2),
                     reads.get(reads.size() * 99 / 100),
-                    emptyRestarts,
-                    fullRestarts);
+                    emptyRestarts.get(1),
+                    fullRestarts.get(1));
             assertThat(bytesPerAnswer).isLessThanOrEqualTo(48);
-            assertThat(reads.get(reads.size() * 99 / 100)).isLessThanOrEqualTo(10_000);
-            assertThat(fullRestarts.get(1)).isLessThanOrEqualTo(emptyRestarts.get(1) * 3 / 2);
         }
     }
 
