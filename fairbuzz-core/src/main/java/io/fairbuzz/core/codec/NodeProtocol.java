@@ -11,5 +11,8 @@ public final class NodeProtocol {
     /** Of release 0.4.0. What it introduced may be written only once every reader has at least this version. */
     public static final int VERSION_4 = 4;
 
+    /** Of release 0.5.0. What it introduced may be written only once every reader has at least this version. */
+    public static final int VERSION_5 = 5;
+
     private NodeProtocol() {}
 }

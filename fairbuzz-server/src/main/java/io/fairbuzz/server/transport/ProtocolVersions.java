@@ -10,7 +10,7 @@ import java.util.OptionalInt;
 public record ProtocolVersions(int min, int max) {
     /** Release 0.N.0 introduced version N. Version 1 has neither negotiation nor cluster IDs. */
     public static final ProtocolVersions SUPPORTED =
-            new ProtocolVersions(NodeProtocol.VERSION_2, NodeProtocol.VERSION_4);
+            new ProtocolVersions(NodeProtocol.VERSION_2, NodeProtocol.VERSION_5);
 
     /** Returns the highest version in both ranges. */
     OptionalInt negotiateVersion(ProtocolVersions other) {
