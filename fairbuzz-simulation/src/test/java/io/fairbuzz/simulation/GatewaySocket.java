@@ -204,14 +204,14 @@ final class GatewaySocket implements PlayerConnection {
     private void handleMessage(ClientMessage message, long earliest, long latest) {
         doubts.recordRead(message);
         switch (message) {
-            case ClientMessage.Join(String playerId, String sessionId, boolean _) -> {
+            case ClientMessage.Join(String playerId, String sessionId, boolean _, String _) -> {
                 handshakes.recordCompletion(this);
                 session = loop.gateway.joinPlayer(this, client.player.room.id, playerId, sessionId);
             }
             case ClientMessage.Pong(long id, boolean _) -> session.onPong(id, earliest, latest);
             case ClientMessage.Displayed(int question) -> session.onDisplayed(question, earliest, latest);
             case ClientMessage.Loaded(int revision) -> session.onMediaLoaded(revision);
-            case ClientMessage.Leave _ -> {}
+            case ClientMessage.Leave _, ClientMessage.Promote _ -> {}
             case ClientMessage.Pass(int question) -> session.onPass(question, earliest, latest);
             case ClientMessage.Answer(int question, String stamp, long reactionMicros, String choice) -> {
                 session.onAnswer(question, stamp, reactionMicros, choice, earliest, latest);

@@ -164,7 +164,7 @@ final class PlayerRecorder implements LinkObserver {
             }
             case ClientMessage.Answer answer -> recordSubmission(answer.question(), dueAt, delayMicros);
             case ClientMessage.Pass pass -> recordSubmission(pass.question(), dueAt, delayMicros + getHoldMicros(pass));
-            case ClientMessage.Join _, ClientMessage.Pong _ -> {}
+            case ClientMessage.Join _, ClientMessage.Pong _, ClientMessage.Promote _ -> {}
         }
     }
 

@@ -7,12 +7,34 @@ public sealed interface ClientMessage {
     /**
      * The first frame of a connection. {@code sessionId} is constant while the client keeps its timing state. With
      * {@code explicitLeave}, only a close with {@link CloseCodes#LEAVE_REASON} gives up the seat.
+     *
+     * @param mainNode for a standby, the {@link ServerMessage.Welcome#node} of the main connection; otherwise null
      */
-    record Join(String token, String sessionId, boolean explicitLeave) implements ClientMessage {
+    record Join(
+            String token,
+            String sessionId,
+            boolean explicitLeave,
+            @Nullable String mainNode) implements ClientMessage {
+        public Join(String token, String sessionId, boolean explicitLeave) {
+            this(token, sessionId, explicitLeave, null);
+        }
+
         public Join(String token, String sessionId) {
             this(token, sessionId, false);
         }
+
+        public boolean isStandby() {
+            return mainNode != null;
+        }
+
+        /** Returns this session's join for a standby of the main connection to {@code node}. */
+        public Join toStandby(String node) {
+            return new Join(token, sessionId, explicitLeave, node);
+        }
     }
+
+    /** Makes a standby the session's main connection. It has no effect on a main connection. */
+    record Promote() implements ClientMessage {}
 
     /** With {@code unloading}, it answers no ping, and announces the browser's own {@link CloseCodes#GOING_AWAY}. */
     record Pong(long id, boolean unloading) implements ClientMessage {

@@ -9,6 +9,7 @@ import io.fairbuzz.protocol.player.ClientMessage.Leave;
 import io.fairbuzz.protocol.player.ClientMessage.Loaded;
 import io.fairbuzz.protocol.player.ClientMessage.Pass;
 import io.fairbuzz.protocol.player.ClientMessage.Pong;
+import io.fairbuzz.protocol.player.ClientMessage.Promote;
 import io.fairbuzz.protocol.player.MessageFields.Field;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +40,17 @@ public final class ClientMessageCodec {
             case "pass" -> new Pass(fields.getInt(Field.QUESTION));
             case "loaded" -> new Loaded(fields.getInt(Field.REVISION));
             case "leave" -> new Leave();
+            case "promote" -> new Promote();
             case "join" ->
                 new Join(
                         fields.getString(Field.TOKEN),
                         getSessionId(fields),
-                        fields.getBoolean(Field.EXPLICIT_LEAVE, false));
+                        fields.getBoolean(Field.EXPLICIT_LEAVE, false),
+                        fields.getBoolean(Field.STANDBY, false) ? fields.getString(Field.MAIN_NODE) : null);
             default ->
                 throw new MalformedMessageException(
                         MalformedMessageException.UNKNOWN_TYPE,
-                        "type must be join, pong, displayed, answer, pass, loaded or leave");
+                        "type must be join, pong, displayed, answer, pass, loaded, promote or leave");
         };
     }
 
@@ -65,6 +68,11 @@ public final class ClientMessageCodec {
             if (join.explicitLeave()) {
                 output.appendSyntax(",\"explicit_leave\":true");
             }
+            if (join.mainNode() != null) {
+                output.appendSyntax(",\"standby\":true,\"main_node\":").appendString(join.mainNode());
+            }
+        } else if (message instanceof Promote) {
+            output.appendSyntax("{\"type\":\"promote\"");
         } else if (message instanceof Pong pong) {
             output.appendSyntax("{\"type\":\"pong\",\"id\":").appendNumber(pong.id());
             if (pong.unloading()) {

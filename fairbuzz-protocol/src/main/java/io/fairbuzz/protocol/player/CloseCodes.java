@@ -24,6 +24,12 @@ public final class CloseCodes {
 
     public static final int TRY_NEXT_ENDPOINT = 4002;
 
+    /** The reason with {@link #TRY_NEXT_ENDPOINT} for a standby that has reached the node of its main connection. */
+    public static final String SAME_NODE_REASON = "same_node";
+
+    /** The reason with {@link #TRY_NEXT_ENDPOINT} from a node that takes no standby now, or has dropped this one. */
+    public static final String NO_STANDBY_REASON = "no_standby";
+
     /** Another session of the player joined. The client must not reconnect. */
     public static final int REPLACED = 4003;
 

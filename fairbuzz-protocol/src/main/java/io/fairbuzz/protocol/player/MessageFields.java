@@ -66,7 +66,14 @@ final class MessageFields {
         VOIDED,
         DISQUALIFIED,
         REVISION,
-        URLS;
+        URLS,
+        NODE,
+        STANDBY,
+        MAIN_NODE,
+        STANDBY_ENDPOINTS,
+        RESPONDED_COUNT,
+        PLAYER_COUNT,
+        REMAINING_MS;
 
         String getWireName() {
             return name().toLowerCase(Locale.ROOT);

@@ -9,13 +9,23 @@ public sealed interface ServerMessage {
      * The join is accepted.
      *
      * @param endpoint the serving node's own URL
+     * @param node the serving node's opaque identity; null from a server before release 0.5.0
+     * @param standbyEndpoints where to keep a standby connection, best first; empty if none is offered
      */
     record Welcome(
             String roomId,
             String playerId,
             List<String> endpoints,
             @Nullable String endpoint,
-            boolean spectator) implements ServerMessage {
+            boolean spectator,
+            @Nullable String node,
+            List<String> standbyEndpoints)
+            implements ServerMessage {
+        public Welcome(
+                String roomId, String playerId, List<String> endpoints, @Nullable String endpoint, boolean spectator) {
+            this(roomId, playerId, endpoints, endpoint, spectator, null, List.of());
+        }
+
         public Welcome(String roomId, String playerId, List<String> endpoints) {
             this(roomId, playerId, endpoints, null, false);
         }
@@ -55,6 +65,9 @@ public sealed interface ServerMessage {
     }
 
     record Cutoff(int question, long cutoffMicros) implements ServerMessage {}
+
+    /** The room still awaits {@code playerCount - respondedCount} players, for at most {@code remainingMillis}. */
+    record Progress(int question, int respondedCount, int playerCount, int remainingMillis) implements ServerMessage {}
 
     record Receipt(int question, long reactionMicros) implements ServerMessage {}
 

@@ -79,6 +79,8 @@ class PlayerCodecTest {
                         micros,
                         "deadline"),
                 new ServerMessage.Welcome("r", text, List.of(text), text, true),
+                new ServerMessage.Welcome("r", text, List.of(text), text, false, text, List.of(text, "ws://b")),
+                new ServerMessage.Progress(question, 61, 62, 1500),
                 new ServerMessage.Move(List.of(text, "ws://b")),
                 new ServerMessage.Recap(question, "{\"a\": 1.0}", 100, text, true),
                 new ServerMessage.MediaList(question, List.of(text)),
@@ -222,6 +224,13 @@ class PlayerCodecTest {
         }
     }
 
+    @Test
+    void standbyJoinRequiresMainNode() {
+        assertThatThrownBy(() -> decodeClientMessage(
+                        "{\"type\":\"join\",\"token\":\"t\",\"session_id\":\"s\",\"standby\":true}"))
+                .hasMessageContaining("main_node");
+    }
+
     private static List<ClientMessage> createClientMessages(String text, int question, long micros) {
         return List.of(
                 new ClientMessage.Join(text, text),
@@ -229,7 +238,9 @@ class PlayerCodecTest {
                 new ClientMessage.Displayed(question),
                 new ClientMessage.Answer(question, text, micros, text),
                 new ClientMessage.Answer(question, text, micros, null),
-                new ClientMessage.Pass(question));
+                new ClientMessage.Pass(question),
+                new ClientMessage.Join(text, text, true).toStandby(text),
+                new ClientMessage.Promote());
     }
 
     private static ClientMessage decodeAnswer(String fields) throws MalformedMessageException {
