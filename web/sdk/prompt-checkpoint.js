@@ -13,6 +13,8 @@ export class PromptCheckpoint {
   #hasLaterStart;
   /** @type {RoundSnapshot} */
   #lastRound = { question: 0 };
+  /** The last question that the player can have seen or heard in this session. */
+  #presentedQuestion = 0;
   #isUnloaded = false;
   #abortController = new AbortController();
 
@@ -41,6 +43,12 @@ export class PromptCheckpoint {
     this.#updateStorage();
   }
 
+  /** @param {number} question A question whose sound has started, which a hidden page can play too. */
+  recordPresentation(question) {
+    this.#presentedQuestion = Math.max(this.#presentedQuestion, question);
+    this.#updateStorage();
+  }
+
   stop() {
     this.#abortController.abort();
     this.#updateStorage();
@@ -49,7 +57,10 @@ export class PromptCheckpoint {
   #updateStorage() {
     const isInactive =
       this.#abortController.signal.aborted || this.#isUnloaded || document.hidden || this.#hasLaterStart();
-    replaceCheckpoint(this.#sessionHash, isInactive ? this.#lastRound : undefined);
+    const { question, resumedMs } = this.#lastRound;
+    if (!document.hidden) this.#presentedQuestion = question;
+    const isUnseen = question > this.#presentedQuestion && !resumedMs;
+    replaceCheckpoint(this.#sessionHash, isInactive ? { ...this.#lastRound, isUnseen } : undefined);
   }
 }
 

@@ -13,6 +13,7 @@ import { CLOCK_RESOLUTION_MS, getBackwardStepMs, MAX_WALL_CLOCK_CORRECTION_MS, S
  *
  * `elapsed_us` includes the first prompt's delay and omits the repeated prompt's. So the stored origin replaces it,
  * unless the server's bounds prove a step of the wall clock, or the clock's rounding explains the difference.
+ * A delivery that the player cannot have seen starts no time, although the server counts it as a display.
  * @param {Prompt} prompt
  * @param {PromptDelivery} delivery
  * @param {RoundSnapshot | undefined} saved What an earlier session saved for this question.
@@ -20,15 +21,17 @@ import { CLOCK_RESOLUTION_MS, getBackwardStepMs, MAX_WALL_CLOCK_CORRECTION_MS, S
  */
 export function computeResumedMs(prompt, delivery, saved, displayedAtMs) {
   const serverMs = (prompt.elapsed_us ?? 0) / 1000;
+  const displays = delivery.earlierDeliveries?.filter(({ isUnseen }) => !isUnseen);
+  const hasUnseenDelivery = displays?.length !== delivery.earlierDeliveries?.length;
+  const minMs = hasUnseenDelivery ? 0 : (prompt.min_elapsed_us ?? 0) / 1000;
   // A session saves no round once it is replaced, or if it ends before the display.
-  const previous = saved?.originEpochMs === undefined ? delivery.earlierDeliveries?.[0] : saved;
-  const isFirst = delivery.earlierDeliveries?.length === 0 && !prompt.min_elapsed_us;
+  const previous = hasUnseenDelivery || saved?.originEpochMs === undefined ? displays?.[0] : saved;
+  const isFirst = displays?.length === 0 && minMs === 0;
   if (previous?.originEpochMs === undefined) return isFirst ? 0 : serverMs;
   const wallClockMs = new Stopwatch(displayedAtMs).getOriginEpochMs() - previous.originEpochMs;
   const localMs = wallClockMs + Math.min(Math.max(0, serverMs - wallClockMs), getBackwardStepMs());
 
   const roundTripMs = delivery.joinStopwatch.getElapsedMs(displayedAtMs);
-  const minMs = (prompt.min_elapsed_us ?? 0) / 1000;
   const maxMs = Math.min(
     (prompt.max_elapsed_us ?? Infinity) / 1000 + roundTripMs,
     serverMs + MAX_WALL_CLOCK_CORRECTION_MS,

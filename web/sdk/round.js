@@ -32,6 +32,7 @@ const INPUT_DISPATCH_GRACE_MS = 25;
  * @property {number} question
  * @property {number} [originEpochMs] The `Date.now()` time of a reaction of 0.
  * @property {number} [resumedMs] The reaction time at this session's display.
+ * @property {boolean} [isUnseen] Whether the page has been hidden and silent since the prompt arrived.
  * @property {Answer | PassEvent} [submission]
  * @property {boolean} [hasReply] Whether the server has sent a receipt or refusal.
  */

@@ -35,6 +35,10 @@ const STEPS = {
     browser.document.hidden = true;
     browser.window.dispatchEvent(new Event('visibilitychange'));
   },
+  'is shown'(browser) {
+    browser.document.hidden = false;
+    browser.window.dispatchEvent(new Event('visibilitychange'));
+  },
   'sees a second tab'(browser) {
     browser.joinPlayer({ token: TOKEN });
     browser.window.dispatchEvent(new Event('storage'));
@@ -55,6 +59,10 @@ for (const { steps, expectedUs } of [
   { steps: ['unloads'], expectedUs: 0 },
   { steps: ['closes'], expectedUs: 0 },
   { steps: ['is hidden', 'gets question 1'], expectedUs: 0 },
+  { steps: ['is hidden', 'gets question 2', 'waits 700 ms'], expectedUs: 0 },
+  { steps: ['gets question 2', 'is hidden', 'waits 700 ms'], expectedUs: 700_000 },
+  { steps: ['is hidden', 'gets question 2', 'is shown', 'is hidden', 'waits 700 ms'], expectedUs: 700_000 },
+  { steps: ['is hidden', 'resumes question 2 at 500 ms', 'waits 700 ms'], expectedUs: 1_200_000 },
   { steps: ['gets question 1', 'sees a second tab'], expectedUs: 0 },
   { steps: ['gets question 2', 'unloads', 'waits 700 ms'], expectedUs: 700_000 },
   { steps: ['sees a second tab', 'gets question 2', 'waits 700 ms'], expectedUs: 700_000 },
@@ -199,13 +207,18 @@ test('a visible tab takes a prompt while a newer tab is connecting', (context) =
   assert.equal(promptFollowedTab(new FakeBrowser(context), false).oldTab.events.prompt.length, 1);
 });
 
-test(
-  'a hidden tab leaves a prompt to a newer tab that is still downloading',
-  { todo: 'no script of the newer tab has run' },
-  (context) => {
-    const browser = new FakeBrowser(context);
-    const oldTab = browser.joinPlayer({ token: TOKEN });
-    for (const step of ['is hidden', 'gets question 1', 'waits 700 ms']) STEPS[step](browser, oldTab);
-    assert.equal(measureResumedUs(browser, { earlier_sessions: [getSessionHash(oldTab)] }), 0);
-  },
-);
+test('a reload continues from the first visible display, although a hidden tab reported an earlier one', (context) => {
+  const browser = new FakeBrowser(context);
+  const hiddenTab = browser.joinPlayer({ token: TOKEN });
+  for (const step of ['is hidden', 'gets question 1', 'waits 700 ms', 'closes']) STEPS[step](browser, hiddenTab);
+  browser.document.hidden = false;
+  const visibleTab = browser.joinPlayer({ token: TOKEN });
+  const sessionHashes = [hiddenTab, visibleTab].map(getSessionHash);
+  visibleTab.socket.deliverPrompt({
+    elapsed_us: 800_000,
+    min_elapsed_us: 600_000,
+    earlier_sessions: [sessionHashes[0]],
+  });
+  for (const step of ['displays it', 'waits 700 ms', 'closes']) STEPS[step](browser, visibleTab);
+  assert.equal(measureResumedUs(browser, { min_elapsed_us: 1_300_000, earlier_sessions: sessionHashes }), 700_000);
+});
