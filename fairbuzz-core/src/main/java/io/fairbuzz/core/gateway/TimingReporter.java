@@ -1,6 +1,5 @@
 package io.fairbuzz.core.gateway;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.stream.GatewayMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ final class TimingReporter {
     void replayReports(@Nullable PromptDelivery delivery, long now) {
         reportedRoundTripMicros = 0;
         reportRoundTrip();
-        if (delivery != null && !delivery.question.closed && canReport()) {
+        if (delivery != null && !delivery.question.closed) {
             stream.sendMessage(new GatewayMessage.ReportQuestionAge(
                     handle, delivery.question.getNumber(), now - delivery.question.receivedAt));
         }
@@ -36,7 +35,7 @@ final class TimingReporter {
         long micros = Math.max(1, controlPings.getMinSampleMicros());
         boolean changed = reportedRoundTripMicros == 0
                 || Math.abs(micros - reportedRoundTripMicros) >= MIN_REPORTED_CHANGE_MICROS;
-        if (changed && controlPings.hasSample() && canReport()) {
+        if (changed && controlPings.hasSample()) {
             reportedRoundTripMicros = micros;
             stream.sendMessage(new GatewayMessage.ReportRoundTrip(handle, micros));
         }
@@ -44,13 +43,9 @@ final class TimingReporter {
 
     /** Call before the detach. {@code delivery} is the connection's last prompt. */
     void reportDisplay(@Nullable PromptDelivery delivery, long now) {
-        if (delivery != null && delivery.displayed && !delivery.question.closed && canReport()) {
+        if (delivery != null && delivery.displayed && !delivery.question.closed) {
             stream.sendMessage(new GatewayMessage.ReportDisplay(
                     handle, delivery.question.getNumber(), Math.max(0, now - delivery.displayedLatest)));
         }
-    }
-
-    private boolean canReport() {
-        return stream.getProtocolVersion() >= NodeProtocol.VERSION_4;
     }
 }

@@ -1,6 +1,5 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
@@ -135,8 +134,7 @@ final class AgeExchange {
     }
 
     private boolean canQuery() {
-        return environment.getProtocolVersion() >= NodeProtocol.VERSION_3
-                && !environment.listOtherReplicas().isEmpty();
+        return !environment.listOtherReplicas().isEmpty();
     }
 
     /**

@@ -65,13 +65,7 @@ final class ClosedQuestions {
                         message.answer().reactionMicros(),
                         QuestionAge.createUnknown(0),
                         new AnswerContext(
-                                0,
-                                0,
-                                RemoteReading.NONE,
-                                header.evidence().failover(),
-                                0,
-                                Long.MAX_VALUE,
-                                environment.getProtocolVersion()),
+                                0, 0, RemoteReading.NONE, header.evidence().failover(), 0, Long.MAX_VALUE),
                         false,
                         false);
         JudgedAnswer judged = new JudgedAnswer(message.answer(), refusal, evidence);

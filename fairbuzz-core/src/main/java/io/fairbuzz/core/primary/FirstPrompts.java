@@ -2,7 +2,6 @@ package io.fairbuzz.core.primary;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
@@ -28,7 +27,6 @@ final class FirstPrompts {
     private final String roomId;
     private final Question decided;
     private final CommitPipeline pipeline;
-    private final ReplicaEnvironment environment;
 
     /** Follows the clock readings that were logged for the opening. */
     private final long proposedLatest;
@@ -43,12 +41,10 @@ final class FirstPrompts {
     /** The age of each player's earliest display that a gateway has reported. */
     private final Map<String, RemoteReading> displayAgesByPlayer = new HashMap<>();
 
-    FirstPrompts(
-            String roomId, Question decided, QuestionAge age, CommitPipeline pipeline, ReplicaEnvironment environment) {
+    FirstPrompts(String roomId, Question decided, QuestionAge age, CommitPipeline pipeline) {
         this.roomId = roomId;
         this.decided = decided;
         this.pipeline = pipeline;
-        this.environment = environment;
         this.proposedLatest = age.inherited() ? age.openedLatest() : requireNonNull(age.openedEarliest());
     }
 
@@ -108,7 +104,7 @@ final class FirstPrompts {
     /** {@code seat} is the committed seat of {@code player}. */
     EarlierSessions describeEarlierSessions(
             Player player, Participant participant, @Nullable Seat seat, QuestionAge age, long now) {
-        if (environment.getProtocolVersion() < NodeProtocol.VERSION_4 || !followsPromptedSession(player, participant)) {
+        if (!followsPromptedSession(player, participant)) {
             return EarlierSessions.UNKNOWN;
         }
         List<Long> replaced =
@@ -137,8 +133,7 @@ final class FirstPrompts {
 
     private void proposeFirstPrompt(@Nullable String playerId, long now) {
         var mark = new LogRecord.MarkFirstPrompt(roomId, decided.getNumber(), playerId, now - proposedLatest);
-        if (mark.delayMicros() >= MIN_LOGGED_DELAY_MICROS
-                && environment.getProtocolVersion() >= mark.getProtocolVersion()) {
+        if (mark.delayMicros() >= MIN_LOGGED_DELAY_MICROS) {
             pipeline.proposeRecord(mark);
             // Without this record, a successor counts the delay as unexplained.
             pipeline.requestPacedCommit();

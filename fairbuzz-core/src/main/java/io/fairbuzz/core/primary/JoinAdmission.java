@@ -1,6 +1,5 @@
 package io.fairbuzz.core.primary;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.DisconnectReason;
@@ -20,10 +19,6 @@ final class JoinAdmission {
             @Nullable Seat committedSeat,
             long openedAt,
             ReplicaEnvironment environment) {
-        // A gateway of release 0.2.0 cannot read STALE_JOIN. Both reasons make the client join again.
-        DisconnectReason staleJoin = environment.getProtocolVersion() >= NodeProtocol.VERSION_3
-                ? DisconnectReason.STALE_JOIN
-                : DisconnectReason.PRIMARY_UNREACHABLE;
         long sessionHash = join.identity().sessionHash();
         if (seated != null
                 && seated.sessionHash != sessionHash
@@ -36,17 +31,17 @@ final class JoinAdmission {
         if (seated != null
                 && seated.sessionHash != sessionHash
                 && (committedSeat == null || committedSeat.sessionHash() != seated.sessionHash)) {
-            return staleJoin;
+            return DisconnectReason.STALE_JOIN;
         }
         // A closed page's join can arrive after that of its reload, so a join that may be older is refused. A client
         // that still runs joins on a new connection.
         long openedEarliest = join.openedEarliest() == RemoteReading.NONE ? openedAt : join.openedEarliest();
         if (seated != null && seated.sessionHash != sessionHash && openedEarliest < seated.sessionOpenedAt) {
-            return staleJoin;
+            return DisconnectReason.STALE_JOIN;
         }
         // The seat of this replay has been released, as by a leave on another connection.
         if (seated == null && !join.identity().spectator() && join.welcomed()) {
-            return staleJoin;
+            return DisconnectReason.STALE_JOIN;
         }
         if (seated == null && !join.identity().spectator() && environment.getSeatBudgetUsage() >= 1) {
             return DisconnectReason.OVERLOADED;

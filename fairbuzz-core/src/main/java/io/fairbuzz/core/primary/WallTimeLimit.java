@@ -24,7 +24,6 @@ final class WallTimeLimit {
     private final String roomId;
     private final int question;
     private final CommitPipeline pipeline;
-    private final ReplicaEnvironment environment;
     private final ServiceClock clock;
     private final long markIntervalMicros;
     private final long openedAt;
@@ -38,7 +37,6 @@ final class WallTimeLimit {
             Question question,
             QuestionAge age,
             CommitPipeline pipeline,
-            ReplicaEnvironment environment,
             ServiceClock clock) {
         long serviceTime = clock.getServiceTime();
         long limitMicros = question.getSettings().answerWindowMicros()
@@ -47,7 +45,6 @@ final class WallTimeLimit {
         this.roomId = roomId;
         this.question = question.getNumber();
         this.pipeline = pipeline;
-        this.environment = environment;
         this.clock = clock;
         this.markIntervalMicros = age.inherited() ? INHERITED_MARK_INTERVAL_MICROS : MARK_INTERVAL_MICROS;
         this.openedAt = serviceTime - age.servedMicros();
@@ -73,10 +70,7 @@ final class WallTimeLimit {
         long serviceTime = clock.getServiceTime();
         if (serviceTime >= nextMarkAt) {
             nextMarkAt = serviceTime + markIntervalMicros;
-            LogRecord mark = new LogRecord.MarkServedTime(roomId, question, serviceTime - openedAt);
-            if (environment.getProtocolVersion() >= mark.getProtocolVersion()) {
-                pipeline.proposeRecord(mark);
-            }
+            pipeline.proposeRecord(new LogRecord.MarkServedTime(roomId, question, serviceTime - openedAt));
         }
         return Math.min(nextMarkAt, limitAt) - serviceTime;
     }

@@ -9,7 +9,6 @@ import io.fairbuzz.core.model.Durations;
  * @param firstPromptedAt precedes the start of every timer of the player; {@link RemoteReading#NONE} if only the opening does
  * @param exclusiveMicros for how long from the start of the fan-out no other gateway had the question
  * @param otherRoundTripMicros the shortest round trip of the player's other prompted connections, or {@link Long#MAX_VALUE}
- * @param protocolVersion the version in which the answer is logged
  */
 public record AnswerContext(
         long receivedAt,
@@ -17,8 +16,7 @@ public record AnswerContext(
         long firstPromptedAt,
         boolean shardDisturbed,
         long exclusiveMicros,
-        long otherRoundTripMicros,
-        int protocolVersion) {
+        long otherRoundTripMicros) {
     /** Two clocks differ in rate by at most one part in this many. */
     private static final long MAX_DRIFT_DIVISOR = 1000;
 

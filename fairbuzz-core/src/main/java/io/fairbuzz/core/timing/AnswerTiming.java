@@ -3,7 +3,6 @@ package io.fairbuzz.core.timing;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.ProbeEvidence;
@@ -60,19 +59,15 @@ public record AnswerTiming(
             }
         }
         long minMicros = resumed ? Math.max(minRoundTripMicros, minAgeMicros) : minRoundTripMicros;
-        boolean hasPromptDelay = context.protocolVersion() >= NodeProtocol.VERSION_3;
         if (ReactionBounds.exceedsRoundTrip(reactionMicros, context.getPromptAgeMicros())) {
             // A refusal states the bound that caused it. An accepted answer gets no credit for a late first prompt.
             wallMicros = context.getPromptAgeMicros();
             minMicros = Math.min(minRoundTripMicros, wallMicros);
-        } else if (!(hasPromptDelay && hasPromptDelays())
-                && !ReactionBounds.exceedsRoundTrip(reactionMicros, wallMicros)) {
-            // Protocol version 2 has no field for the prompt delay, so the round trip includes it.
+        } else if (!hasPromptDelays() && !ReactionBounds.exceedsRoundTrip(reactionMicros, wallMicros)) {
+            // The gateway has not measured the prompt delay, so the round trip includes it.
             wallMicros = Math.max(wallMicros, maxAgeMicros);
         }
-        long promptDelayMillis =
-                hasPromptDelay ? computePromptDelayMillis(wallMicros, context.exclusiveMicros()) : Durations.UNKNOWN;
-        boolean stalled = hasPromptDelay && promptStalled;
+        long promptDelayMillis = computePromptDelayMillis(wallMicros, context.exclusiveMicros());
         ProbeEvidence credited = limitUsualRoundTrip(context.otherRoundTripMicros());
         return new AnswerEvidence(
                 wallMicros,
@@ -82,15 +77,15 @@ public record AnswerTiming(
                 Durations.toMillis(allowanceMicros),
                 Durations.toMillis(stoppedMicros),
                 Durations.toMillis(DelayFlags.computeUnexplainedMicros(
-                        reactionMicros, wallMicros, minMicros, stalled ? promptDelayMillis * 1000 : 0, credited)),
+                        reactionMicros, wallMicros, minMicros, promptStalled ? promptDelayMillis * 1000 : 0, credited)),
                 resumed || rejoined,
                 disturbed || context.shardDisturbed(),
                 false,
                 credited,
                 promptDelayMillis,
-                stalled,
-                hasPromptDelay && disqualified,
-                context.protocolVersion() >= NodeProtocol.VERSION_4);
+                promptStalled,
+                disqualified,
+                true);
     }
 
     /** Counts from the room's first prompt, unless that would refuse the answer: a new session's timer may start at the commit. */

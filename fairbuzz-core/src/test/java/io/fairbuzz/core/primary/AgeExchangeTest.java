@@ -6,7 +6,6 @@ import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
@@ -29,7 +28,6 @@ class AgeExchangeTest {
     private static final LogRecord OPENING = new LogRecord.OpenQuestion(ROOM, 1, SETTINGS);
 
     private long trueTime;
-    private int protocolVersion = NodeProtocol.VERSION_3;
     private final Replica survivor = new Replica(1);
     private Replica restarted = new Replica(2);
 
@@ -57,11 +55,6 @@ class AgeExchangeTest {
         @Override
         public long getClockId() {
             return clockId;
-        }
-
-        @Override
-        public int getProtocolVersion() {
-            return protocolVersion;
         }
 
         @Override
@@ -155,24 +148,21 @@ class AgeExchangeTest {
     }
 
     /** The schedule of simulation seeds 92018309 and 99055868. */
-    @ParameterizedTest
-    @CsvSource({"4, true", "3, false"})
-    void replicaThatGotTheOpeningOnlyInASnapshotReportsItsAge(int version, boolean expectedReported) {
-        protocolVersion = version;
+    @Test
+    void replicaThatGotTheOpeningOnlyInASnapshotReportsItsAge() {
         ShardReplica source = createReplica(restarted);
         applyRecords(source, CREATION, READING, OPENING);
         trueTime = 3_000_000;
 
         ShardReplica replica = createReplica(survivor).createSuccessor(loadSnapshot(source));
 
-        assertThat(queryMaxAges(replica, survivor)).isEqualTo(expectedReported ? List.of(3_000_000L) : List.of());
+        assertThat(queryMaxAges(replica, survivor)).containsExactly(3_000_000L);
     }
 
     /** The other replica has kept its clock, but reports no age because it has not heard of the opening. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restartedReplicaConvertsAReadingOfItsSnapshot(boolean openingFollowsSnapshot) {
-        protocolVersion = NodeProtocol.VERSION_4;
         ShardReplica source = createReplica(new Replica(3));
         applyRecords(source, CREATION, READING);
         if (!openingFollowsSnapshot) {
@@ -193,7 +183,6 @@ class AgeExchangeTest {
 
     @Test
     void storedReadingOfAQuestionThatIsNoLongerOpenIsIgnored() {
-        protocolVersion = NodeProtocol.VERSION_4;
         ShardReplica source = createReplica(restarted);
         applyRecords(source, CREATION, READING, OPENING);
         source.captureSnapshot().completeStore();
@@ -234,15 +223,6 @@ class AgeExchangeTest {
             restarted.exchange.sendDueQueries();
         }
         assertThat(trueTime).isEqualTo(expectedMicros);
-    }
-
-    @Test
-    void nodesOfTheEarlierProtocolAreNotQueried() {
-        protocolVersion--;
-        restarted.exchange.startQueries();
-        restarted.exchange.sendDueQueries();
-        assertThat(restarted.sentPackets).isEmpty();
-        assertThat(restarted.exchange.isAwaitingReports()).isFalse();
     }
 
     private static ShardReplica createReplica(Replica environment) {

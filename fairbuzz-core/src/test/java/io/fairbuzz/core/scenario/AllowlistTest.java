@@ -94,14 +94,6 @@ class AllowlistTest {
                 .containsExactly(10_000, 0, 10_000, 10_000, 1);
     }
 
-    @Test
-    void aPrimaryOpensNothingBeforeProtocolVersion3() {
-        shard.protocolVersion = 2;
-
-        assertThat(shard.openQuestion(1, allowPlayers("a")))
-                .isCompletedWithValue(new HostReply.Failure(HostReply.Reason.UNAVAILABLE));
-    }
-
     private static QuestionSettings allowPlayers(String... playerIds) {
         return SETTINGS.withAllowlist(Allowlist.create(List.of(playerIds), SETTINGS.bodyHash()));
     }

@@ -59,21 +59,6 @@ class BuzzerModeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, false", "200, true"})
-    void successorPastTheCollectionLimitOfProtocolVersion3IsNotVerified(int delayMillis, boolean expectedFlagged) {
-        shard.protocolVersion = 3;
-        var script = shard.joinPlayer(shard.gatewayA, "script");
-        var successor = shard.joinPlayer(shard.gatewayA, "successor");
-        openBuzzerQuestion(0);
-        shard.runAfter(110, () -> script.sendAnswer(110));
-        shard.runAfter(400 + delayMillis, () -> successor.sendAnswer(400));
-        shard.advanceMillis(1000);
-        shard.judgeQuestion("script");
-
-        assertOutcome("successor", expectedFlagged, false);
-    }
-
-    @ParameterizedTest
     @CsvSource({"1110, false, false", "1200, false, true", "1900, false, true", "1900, true, true"})
     void successorPastTheCollectionLimitIsFlagged(int reactionMillis, boolean erased, boolean expectedFlagged) {
         var script = shard.joinPlayer(shard.gatewayA, "script");
@@ -169,23 +154,6 @@ class BuzzerModeTest {
         shard.advanceMillis(100);
 
         assertOutcome("script", true, false);
-    }
-
-    @Test
-    void clusterOfProtocolVersion2KeepsItsRules() {
-        shard.protocolVersion = 2;
-        var script = shard.joinPlayer(shard.gatewayA, "script");
-        var honest = shard.joinPlayer(shard.gatewayB, "honest");
-        openBuzzerQuestion(0);
-        shard.runAfter(400, () -> honest.sendAnswer(400));
-        shard.runAfter(700, () -> script.sendAnswer(110));
-        shard.advanceMillis(1000);
-        shard.protocolVersion = 3;
-        shard.judgeQuestion("script");
-
-        assertThat(shard.getAnswer(1, "honest").judged().evidence().hasPromptDelay())
-                .isFalse();
-        assertOutcome(null, false, false);
     }
 
     private void openBuzzerQuestion(long trailingMillis) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostReply.Reason;
 import io.fairbuzz.core.host.HostRequest;
@@ -104,17 +103,6 @@ class HistoryLossTest {
                 new HostRequest.ClaimRoomId(RoomClaim.computeSuccessorKeyHash(OTHER_ROOM), new RoomClaim(ROOM, "00")));
 
         assertFailure(createOtherRoom(), Reason.DATA_MAY_BE_LOST);
-    }
-
-    @Test
-    void shardDecidesNothingUntilEveryMemberReadsTheMark() {
-        shard.protocolVersion = NodeProtocol.VERSION_3;
-        shard.resetHistory();
-        assertThat(createOtherRoom()).isNull();
-
-        shard.protocolVersion = NodeProtocol.VERSION_4;
-        shard.advanceMillis(100);
-        assertThat(createOtherRoom()).isEqualTo(new HostReply.Created(false));
     }
 
     private HostReply createOtherRoom() {

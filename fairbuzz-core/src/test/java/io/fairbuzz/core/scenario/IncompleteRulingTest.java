@@ -40,16 +40,14 @@ class IncompleteRulingTest {
         assertThat(shard.getJudgedRuling(1).outcome().winner()).isNull();
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, true", "4, false"})
-    void erasureKeepsAnUnrankedAnswerOnlyIfItCanWin(int protocolVersion, boolean canWin) {
-        shard.protocolVersion = protocolVersion;
+    @Test
+    void erasureRemovesAnUnrankedAnswer() {
         reachTimeLimit(true);
         erasePlayer("second");
 
-        assertThat(shard.getAnswer(1, "second").judged() != null).isEqualTo(canWin);
+        assertThat(shard.getAnswer(1, "second").judged()).isNull();
         shard.judgeQuestion("first");
-        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo(canWin ? "second" : null);
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isNull();
     }
 
     @ParameterizedTest

@@ -23,7 +23,7 @@ class InheritedAgeTest {
 
     @Test
     void newSessionWaitsForAReportIfThePrimaryHadLagged() {
-        shard.protocolVersion = 3; // No gateway reports the age.
+        shard.ageReportsDropped = true;
         electLaggingReplica();
         TestConnection reloaded = shard.joinPlayer(shard.gatewayB, "player", "session-2");
         shard.advanceMillis(95);
@@ -85,7 +85,7 @@ class InheritedAgeTest {
     @ParameterizedTest
     @CsvSource({"60060000, 179, 300", "59940000, 300, 419"})
     void driftDuringALongHoldRefusesNoAnswer(long heldMicros, long expectedMinMillis, long expectedMaxMillis) {
-        var context = new AnswerContext(60_300_000, heldMicros, RemoteReading.NONE, true, 0, Long.MAX_VALUE, 4);
+        var context = new AnswerContext(60_300_000, heldMicros, RemoteReading.NONE, true, 0, Long.MAX_VALUE);
         var settings = new QuestionSettings("1", 600_000, 0, null, null, List.of(), "00");
 
         AnswerEvidence evidence = AnswerTiming.UNMEASURED.toEvidence(
@@ -113,9 +113,8 @@ class InheritedAgeTest {
 
     /** A time that only the age since the proposal covers is accepted. */
     @ParameterizedTest
-    @CsvSource({"4, 1300, 1300", "4, 1450, 1500", "3, 1300, 1500"})
-    void roundTripAfterAFailoverOmitsASlowCommit(int protocolVersion, int reactionMillis, long expectedMillis) {
-        shard.protocolVersion = protocolVersion;
+    @CsvSource({"1300, 1300", "1450, 1500"})
+    void roundTripAfterAFailoverOmitsASlowCommit(int reactionMillis, long expectedMillis) {
         shard.commitsHeld = true;
         shard.openQuestion(1, 10_000);
         shard.advanceMillis(200);
@@ -152,7 +151,7 @@ class InheritedAgeTest {
     @ParameterizedTest
     @CsvSource({"1200, receipt 1200", "1300, receipt 1300", "1350, refusal EXCEEDS_ROUND_TRIP"})
     void timeFromAForgottenConnectionIsAcceptedByAPrimaryThatHadLagged(int reactionMillis, String expectedReply) {
-        shard.protocolVersion = 3; // No gateway reports the age.
+        shard.ageReportsDropped = true;
         shard.followerLagMillis = 700;
         shard.gatewayA.promptsHeld = true;
         shard.openQuestion(1, 10_000);

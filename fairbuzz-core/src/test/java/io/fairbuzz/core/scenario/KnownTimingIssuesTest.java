@@ -3,7 +3,6 @@ package io.fairbuzz.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.QuestionSettings;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -188,21 +187,6 @@ class KnownTimingIssuesTest {
         shard.advanceMillis(50_000);
 
         expectFailure(() -> assertThat(shard.getJudgedRuling(1)).isNull());
-    }
-
-    /** A node of release 0.3.0 could not read the record of a session's end. */
-    @Test
-    void pagesThatClosedBeforeAFailoverDuringTheUpgradeAreAwaitedForAtMostTwoAllowances() {
-        shard.protocolVersion = NodeProtocol.VERSION_3;
-        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        player.session.onPlannedClose(false);
-        neighbor.session.onPlannedClose(false);
-        shard.advanceMillis(500);
-        shard.failOver();
-        shard.advanceMillis(25_000);
-
-        expectFailure(() -> assertThat(slower.ruling).isNotNull());
     }
 
     /** The margin before the wall-time limit covers one restart of the wait. */

@@ -113,53 +113,6 @@ class LateWinnerTest {
         assertThat(listReported()).isEmpty();
     }
 
-    @Test
-    void answerOfProtocolVersion2TakesNoFeedPosition() {
-        shard.protocolVersion = 2;
-        sendAnswer(late, 250, "a");
-        shard.judgeQuestion("first");
-
-        assertThat(late.frames).contains("refusal LATE");
-        assertThat(listEvents()).hasSize(2);
-    }
-
-    @Test
-    void outcomeListsAnAnswerOfProtocolVersion2AfterTheUpgrade() {
-        shard.protocolVersion = 2;
-        shard.openQuestion(2, new QuestionSettings("2", 600_000, 100_000, null, null, List.of(), "00"));
-        shard.advanceMillis(500);
-        first.session.onAnswer(2, first.prompt.stamp(), 300_000, null, shard.now, shard.now);
-        shard.advanceMillis(6000);
-        late.session.onAnswer(2, late.prompt.stamp(), 250_000, null, shard.now, shard.now);
-        shard.advanceMillis(150);
-        shard.protocolVersion = 4;
-
-        assertThat(shard.getJudgedRuling(2).lateWinners()).containsExactly(new LateWinner("late", 250_000));
-        assertThat(listReported()).isEmpty();
-    }
-
-    @Test
-    void outcomeListsAnAnswerOfProtocolVersion2ThatIsResentAfterAnOutage() {
-        shard.protocolVersion = 2;
-        shard.openQuestion(2, 1000);
-        shard.advanceMillis(200);
-        late.silent = true;
-        shard.advanceMillis(400);
-        first.sendAnswer(600);
-        shard.advanceMillis(20_000);
-        assertThat(late.frames).contains("close IDLE_TIMEOUT");
-
-        TestConnection reconnected = shard.joinPlayer(shard.gatewayA, "late");
-        reconnected.sendAnswer(late.prompt, 200);
-        shard.advanceMillis(150);
-        assertThat(reconnected.frames).contains("refusal LATE");
-        shard.restartFromSnapshot();
-        shard.protocolVersion = 4;
-
-        assertThat(shard.getJudgedRuling(2).outcome().getWinnerId()).isEqualTo("first");
-        assertThat(shard.getJudgedRuling(2).lateWinners()).containsExactly(new LateWinner("late", 200_000));
-    }
-
     private void sendAnswer(TestConnection connection, long reactionMillis, String choice) {
         connection.session.onAnswer(1, connection.prompt.stamp(), reactionMillis * 1000, choice, shard.now, shard.now);
         shard.advanceMillis(150);

@@ -3,7 +3,6 @@ package io.fairbuzz.core.scenario;
 import static io.fairbuzz.core.scenario.ShardFixture.ROOM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.MediaProgress;
@@ -68,10 +67,7 @@ class MediaAnnouncementTest {
     }
 
     @Test
-    void isRefusedDuringAnUpgradeAndForAClosedOrUnknownRoom() {
-        shard.protocolVersion = NodeProtocol.VERSION_2;
-        assertThat(announceMedia("a")).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.UNAVAILABLE));
-        shard.protocolVersion = NodeProtocol.VERSION_3;
+    void isRefusedForAClosedOrUnknownRoom() {
         shard.submitRequest(new HostRequest.CloseRoom(ROOM));
         var reply = shard.submitRequest(new HostRequest.AnnounceMedia(List.of(ROOM, "r0-unknown"), List.of("a")));
         shard.advanceMillis(50);

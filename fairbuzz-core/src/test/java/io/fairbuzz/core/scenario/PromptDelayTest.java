@@ -64,25 +64,6 @@ class PromptDelayTest {
     }
 
     @Test
-    void roundTripOfProtocolVersion2IncludesThePromptDelay() {
-        shard.protocolVersion = 2;
-        var winner = shard.joinPlayer(shard.gatewayA, "winner");
-        var overstating = shard.joinPlayer(shard.gatewayA, "overstating");
-        var rival = shard.joinPlayer(shard.gatewayB, "rival");
-        shard.gatewayA.paused = true;
-        shard.openQuestion(1, 1000);
-        shard.runAfter(400, this::resumeGateway);
-        shard.runAfter(400, () -> rival.sendAnswer(400));
-        shard.runAfter(600, () -> winner.sendAnswer(200));
-        shard.runAfter(600, () -> overstating.sendAnswer(500));
-        shard.advanceMillis(1000);
-
-        assertThat(rival.ruling.winner().flags()).containsExactly("unexplained_delay");
-        assertThat(rival.ruling.summary().winnerVerified()).isFalse();
-        assertThat(overstating.frames).contains("refusal EXCEEDS_ROUND_TRIP");
-    }
-
-    @Test
     void slowCommitOfTheOpeningIsNoDelayOfAPlayerWithTwoConnections() {
         var winner = shard.joinPlayer(shard.gatewayA, "winner");
         shard.joinPlayer(shard.gatewayB, "winner");

@@ -3,7 +3,6 @@ package io.fairbuzz.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.model.Durations;
-import io.fairbuzz.core.model.EarlierSessions;
 import io.fairbuzz.core.model.QuestionSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -110,16 +109,6 @@ class ReloadTest {
     }
 
     @Test
-    void lastPagesThatCloseDuringTheUpgradeAreAwaitedForOneReload() {
-        shard.protocolVersion = 3;
-        unloadAndOpenQuestion();
-        other.session.onPageUnloaded();
-        shard.advanceMillis(7500);
-
-        assertThat(shard.getJudgedRuling(1)).isNotNull();
-    }
-
-    @Test
     void playerWhoLeavesBetweenResetsIsNoMassDisconnect() {
         unloadAndOpenQuestion();
         shard.advanceMillis(500);
@@ -155,38 +144,6 @@ class ReloadTest {
 
         String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
         KnownTimingIssuesTest.expectFailure(() -> assertThat(winnerId).isNotNull());
-    }
-
-    /** A gateway of release 0.3.0 reports an unload as a planned close. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void reloadIsAwaitedForOneJoinDuringTheUpgrade(boolean gatewayUpgraded) {
-        shard.protocolVersion = 3;
-        if (gatewayUpgraded) {
-            page.session.onPageUnloaded();
-        } else {
-            page.session.onPlannedClose(false);
-        }
-        shard.openQuestion(1, 600);
-        shard.advanceMillis(300);
-        other.sendAnswer(300);
-        shard.advanceMillis(4200);
-
-        assertThat(other.ruling).isNull();
-    }
-
-    /** Expected to fail: protocol version 3 cannot name the earlier sessions, so the page times from the opening. */
-    @Test
-    void reloadThatCrossesThePromptLearnsItsEarlierSessionsDuringTheUpgrade() {
-        shard.protocolVersion = 3;
-        shard.openQuestion(1, 2000);
-        page.session.onPageUnloaded();
-        shard.advanceMillis(1500);
-        TestConnection reloaded = joinSession("session-2");
-
-        assertThat(reloaded.frames).contains("prompt 1");
-        KnownTimingIssuesTest.expectFailure(
-                () -> assertThat(reloaded.earlierSessions).isNotEqualTo(EarlierSessions.UNKNOWN));
     }
 
     @Test

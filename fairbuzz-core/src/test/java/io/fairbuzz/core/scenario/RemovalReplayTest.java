@@ -53,10 +53,9 @@ class RemovalReplayTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 4, STALE_JOIN", "true, 4, STALE_JOIN", "false, 2, PRIMARY_UNREACHABLE"})
-    void replayedConnectionDoesNotUndoALeave(boolean failsOver, int protocolVersion, String expectedReason) {
+    @CsvSource({"false", "true"})
+    void replayedConnectionDoesNotUndoALeave(boolean failsOver) {
         ShardFixture shard = new ShardFixture();
-        shard.protocolVersion = protocolVersion;
         TestConnection replayed = shard.joinPlayer(shard.gatewayA, "ana");
         shard.gatewayA.paused = true;
         shard.advanceMillis(6_000);
@@ -69,7 +68,7 @@ class RemovalReplayTest {
 
         assertThat(new ShardState(new Archive(shard.copySnapshot())).hasSeat(ROOM, "ana"))
                 .isFalse();
-        assertThat(replayed.frames).endsWith("close " + expectedReason);
+        assertThat(replayed.frames).endsWith("close STALE_JOIN");
         assertThat(shard.joinPlayer(shard.gatewayA, "ana").frames).containsExactly("welcome");
     }
 

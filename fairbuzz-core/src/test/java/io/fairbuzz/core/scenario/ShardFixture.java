@@ -17,6 +17,7 @@ import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.core.timing.SilenceMonitor;
@@ -50,6 +51,7 @@ final class ShardFixture implements ReplicaEnvironment {
     boolean quorumResponsive = true;
     List<String> silentReplicas = List.of();
     int maxSeatCount = Integer.MAX_VALUE;
+    boolean ageReportsDropped;
     int lateWinnerCount;
     int protocolVersion = Integer.MAX_VALUE;
     int stepPlayerCount = ReplicaEnvironment.super.getStepPlayerCount();
@@ -95,6 +97,9 @@ final class ShardFixture implements ReplicaEnvironment {
 
         @Override
         public void sendPacket(String nodeId, int shard, GatewayPacket packet) {
+            if (ageReportsDropped && packet instanceof GatewayPacket.Batch batch) {
+                batch.messages().removeIf(GatewayMessage.ReportQuestionAge.class::isInstance);
+            }
             var decoded = GatewayPacket.read(new BinaryReader(packet.encode()));
             Runnable delivery = () -> selectSender(nodeId).receivePacket("gateway", id, decoded);
             if (outboundDelayMillis > 0) {

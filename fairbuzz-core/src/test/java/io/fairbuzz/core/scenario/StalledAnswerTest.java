@@ -22,7 +22,7 @@ class StalledAnswerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, NONE", "3, FAILOVER", "3, SILENT_PRIMARY", "4, NONE", "4, FAILOVER", "4, SILENT_PRIMARY"})
+    @CsvSource({"4, NONE", "4, FAILOVER", "4, SILENT_PRIMARY", "5, NONE", "5, FAILOVER", "5, SILENT_PRIMARY"})
     void stalledAnswerIsAccepted(int protocolVersion, Fault fault) {
         List<String> failures = new ArrayList<>();
         for (int reactionMillis : List.of(150, 400, 1200, 2600)) {

@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The wall-time limit counts the time under all running primaries, and no other time. */
@@ -37,17 +36,15 @@ class WallTimeLimitTest {
         assertThat(other.ruling.summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, other", "4,"})
-    void limitNamesNoWinnerOnceEveryReplicaCanApplyThat(int protocolVersion, String expectedWinner) {
-        shard.protocolVersion = protocolVersion;
+    @Test
+    void limitNamesNoWinner() {
         other.session.onClosed(false);
         shard.advanceMillis(64_000);
 
         var ruling = shard.getJudgedRuling(1);
         assertThat(ruling.header().summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
-        assertThat(ruling.outcome().getWinnerId()).isEqualTo(expectedWinner);
-        assertThat(shard.getAnswer(1, "other").outcome().rank()).isEqualTo(expectedWinner == null ? 0 : 1);
+        assertThat(ruling.outcome().getWinnerId()).isNull();
+        assertThat(shard.getAnswer(1, "other").outcome().rank()).isZero();
     }
 
     @Test
