@@ -24,6 +24,11 @@ public interface PrimaryControl {
     /** Rules the room's open question without a winner, unless it is being ruled already. */
     void voidOpenQuestion(String roomId, int question);
 
+    /** Rules the room's open question on its accepted answers, unless it is being ruled already. */
+    void closeOpenQuestion(String roomId, int question);
+
+    AwaitedPlayers listAwaitedPlayers(String roomId, int question);
+
     /** Reports a committed disqualification from a question that has no ruling yet. */
     void recordDisqualification(String roomId, int question, String playerId);
 

@@ -127,7 +127,7 @@ public final class Judgements {
         JudgedAnswer judged = flagSuccessor(header, winner.rank(), requireNonNull(winner.judged()), nextReactionMicros);
         CloseEvidence.Reason closeReason = header.summary().closeReason();
         boolean verified = closeReason != null
-                && closeReason != CloseEvidence.Reason.TIME_LIMIT
+                && !closeReason.mayLackAnswers()
                 && DelayFlags.isVerified(judged, nextReactionMicros);
         return new QuestionOutcome(false, winner.withRank(winner.rank(), judged).toRankingEntry(), verified);
     }

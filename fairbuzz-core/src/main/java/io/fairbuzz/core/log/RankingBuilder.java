@@ -95,7 +95,7 @@ public final class RankingBuilder {
     /** Runs the remaining steps. Call it once. */
     public Ranking buildRanking(CloseEvidence.Reason closeReason) {
         runStep(Integer.MAX_VALUE);
-        boolean verified = format > 1 && winnerVerified && closeReason != CloseEvidence.Reason.TIME_LIMIT;
+        boolean verified = format > 1 && winnerVerified && !closeReason.mayLackAnswers();
         if (format > 1) {
             digest.update(DigestInput.encodeTrailer(closeReason, verified));
         }

@@ -3,6 +3,7 @@ package io.fairbuzz.core.model;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.codec.NodeProtocol;
 
 /**
  * When and why a question closed.
@@ -13,6 +14,7 @@ import io.fairbuzz.core.codec.Encodable;
  * @param failover whether the shard was disturbed while the question was open
  * @param collectionLimitMicros in buzzer mode, the reaction time up to which every player could answer. It is
  *     {@link Durations#UNKNOWN} in other questions and before protocol version 3; no answer past the cutoff can then win
+ * @param missingCount the silent players whom the ruling stopped awaiting; {@link #UNKNOWN_COUNT} before protocol version 5
  */
 public record CloseEvidence(
         Reason reason,
@@ -20,8 +22,11 @@ public record CloseEvidence(
         long deadlineMicros,
         int silentCount,
         boolean failover,
-        long collectionLimitMicros)
+        long collectionLimitMicros,
+        int missingCount)
         implements Encodable {
+    public static final int UNKNOWN_COUNT = -1;
+
     /** The lowercase name is public; the ordinal is stored. */
     public enum Reason {
         /** Every eligible player answered or passed. */
@@ -33,27 +38,52 @@ public record CloseEvidence(
         /** The wall-time limit ended the wait for a player who may still have had an eligible answer. From protocol version 4, nobody is ranked. */
         TIME_LIMIT,
         /** The host voided the open question. Nobody is ranked. */
-        VOIDED
+        VOIDED,
+        /** The host closed the question while players were awaited. The accepted answers are ranked. Needs protocol version 5. */
+        CLOSED_BY_HOST,
+        /** No client was heard after the last players fell silent. The accepted answers are ranked. Needs protocol version 5. */
+        UNCONFIRMED;
+
+        /** Returns whether the wait ended early, so that a faster answer may be missing and no winner is verified. */
+        public boolean mayLackAnswers() {
+            return this == TIME_LIMIT || this == CLOSED_BY_HOST || this == UNCONFIRMED;
+        }
     }
 
-    /** Creates evidence without a collection limit. */
+    /** Creates evidence without a collection limit or {@code missingCount}. */
     public CloseEvidence(Reason reason, long durationMicros, long deadlineMicros, int silentCount, boolean failover) {
-        this(reason, durationMicros, deadlineMicros, silentCount, failover, Durations.UNKNOWN);
+        this(reason, durationMicros, deadlineMicros, silentCount, failover, Durations.UNKNOWN, UNKNOWN_COUNT);
     }
 
     public boolean hasCollectionLimit() {
         return collectionLimitMicros != Durations.UNKNOWN;
     }
 
+    public boolean hasMissingCount() {
+        return missingCount != UNKNOWN_COUNT;
+    }
+
+    /** Returns the protocol version that a reader of this evidence needs. */
+    public int getProtocolVersion() {
+        return hasMissingCount() || reason.compareTo(Reason.CLOSED_BY_HOST) >= 0
+                ? NodeProtocol.VERSION_5
+                : NodeProtocol.VERSION_4;
+    }
+
     public static CloseEvidence read(BinaryReader reader) {
         long collectionLimitMicros = reader.skipExtensionMarker() ? reader.readLong() : Durations.UNKNOWN;
+        Reason reason = reader.readEnum(Reason.values());
+        long durationMicros = reader.readLong();
+        long deadlineMicros = reader.readLong();
+        int missingCount = reader.skipExtensionMarker() ? reader.readInt() : UNKNOWN_COUNT;
         return new CloseEvidence(
-                reader.readEnum(Reason.values()),
-                reader.readLong(),
-                reader.readLong(),
+                reason,
+                durationMicros,
+                deadlineMicros,
                 reader.readInt(),
                 reader.readBoolean(),
-                collectionLimitMicros);
+                collectionLimitMicros,
+                missingCount);
     }
 
     @Override
@@ -61,10 +91,10 @@ public record CloseEvidence(
         if (hasCollectionLimit()) {
             writer.writeExtensionMarker().writeNumber(collectionLimitMicros);
         }
-        writer.writeEnum(reason)
-                .writeNumber(durationMicros)
-                .writeNumber(deadlineMicros)
-                .writeNumber(silentCount)
-                .writeBoolean(failover);
+        writer.writeEnum(reason).writeNumber(durationMicros).writeNumber(deadlineMicros);
+        if (hasMissingCount()) {
+            writer.writeExtensionMarker().writeNumber(missingCount);
+        }
+        writer.writeNumber(silentCount).writeBoolean(failover);
     }
 }

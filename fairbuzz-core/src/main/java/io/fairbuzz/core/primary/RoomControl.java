@@ -1,5 +1,6 @@
 package io.fairbuzz.core.primary;
 
+import io.fairbuzz.core.host.AwaitedPlayers;
 import io.fairbuzz.core.host.MediaProgress;
 import io.fairbuzz.core.host.PrimaryControl;
 import io.fairbuzz.core.log.LogRecord;
@@ -41,6 +42,17 @@ record RoomControl(RoomTable rooms, CommitPipeline pipeline, ReplicaEnvironment 
     @Override
     public void voidOpenQuestion(String roomId, int question) {
         withActiveRoom(roomId, room -> room.voidQuestion(question));
+    }
+
+    @Override
+    public void closeOpenQuestion(String roomId, int question) {
+        withActiveRoom(roomId, room -> room.closeQuestion(question));
+    }
+
+    @Override
+    public AwaitedPlayers listAwaitedPlayers(String roomId, int question) {
+        PrimaryRoom room = rooms.findRoom(roomId);
+        return room == null ? AwaitedPlayers.NONE : room.listAwaitedPlayers(question);
     }
 
     @Override

@@ -356,6 +356,14 @@ class RoomCommandsTest implements PrimaryControl {
     public void announceMedia(String roomId) {}
 
     @Override
+    public void closeOpenQuestion(String roomId, int question) {}
+
+    @Override
+    public AwaitedPlayers listAwaitedPlayers(String roomId, int question) {
+        return AwaitedPlayers.NONE;
+    }
+
+    @Override
     public MediaProgress getMediaProgress(String roomId) {
         return MediaProgress.NO_PLAYERS;
     }

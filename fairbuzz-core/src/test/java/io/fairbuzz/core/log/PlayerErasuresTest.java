@@ -203,8 +203,8 @@ class PlayerErasuresTest {
 
     private static void ruleQuestion(ShardState state) {
         Question question = state.findRoom(ROOM).getOpenQuestion();
-        var close =
-                new CloseEvidence(CloseEvidence.Reason.DEADLINE, 1, 1, 0, false, question.getCollectionLimitMicros());
+        var close = new CloseEvidence(
+                CloseEvidence.Reason.DEADLINE, 1, 1, 0, false, question.getCollectionLimitMicros(), 0);
         String digest = RankingBuilder.computeRanking(ROOM, question, close.reason(), Ranking.FORMAT)
                 .getShared()
                 .summary()

@@ -31,7 +31,7 @@ class BackupRoutesTest {
         CloseEvidence.Reason reason = CloseEvidence.Reason.TIME_LIMIT;
         RulingHeader header = new RulingHeader(
                 new RulingSummary("r", 1, 0, null, 0, "00", reason, false),
-                new CloseEvidence(reason, 1, 1, 1, false, 1),
+                new CloseEvidence(reason, 1, 1, 1, false, 1, CloseEvidence.UNKNOWN_COUNT),
                 "00",
                 1,
                 extended);
