@@ -124,7 +124,10 @@ public final class ControlClient implements ClusterAdmin {
         failureCount = newLeader == null ? failureCount + 1 : 0;
         String suggested = suggestedContact.get();
         if (newLeader != null) {
-            confirmedAtNanos = System.nanoTime();
+            long nowNanos = System.nanoTime();
+            confirmedAtNanos = nowNanos;
+            cache.downtimes.recordConfirmedMap(
+                    cache.getMap(), TimeUnit.NANOSECONDS.toMillis(nowNanos), timeout.toMillis());
             lastLeader = newLeader;
             suggestedContact.set(null);
         } else if (suggested != null) {

@@ -183,6 +183,7 @@ final class ControlReplica implements ReplicatedStateMachine {
         executor.execute(() -> {
             LOGGER.info("Leading the control group in term {}", term);
             planner = new MapPlanner(config, new SplittableRandom(secureRandom.nextLong()), InstantSource.system());
+            planner.heartbeats.inheritDowntimes(cache.downtimes.getDowntimes(cache.getMap()));
             drainFence = new WriteFence(term);
             ledTerm = term;
             proposedVersion = 0;

@@ -24,9 +24,17 @@ final class HeartbeatTable {
     private record Entry(Heartbeat heartbeat, long receivedAtMillis) {}
 
     private final Map<String, Entry> entries = new HashMap<>();
+    /** By node ID, the downtime before this term of each node that has not reported since. */
+    private final Map<String, Long> inheritedDowntimeMillis = new HashMap<>();
+
     private long nowMillis;
     private long intervalMillis = 1000;
     private long downTimeoutMillis = DOWN_INTERVAL_COUNT * intervalMillis;
+
+    /** Takes the result of {@link DowntimeTracker#getDowntimes} at the start of the term. */
+    void inheritDowntimes(Map<String, Long> downtimeMillisByNode) {
+        inheritedDowntimeMillis.putAll(downtimeMillisByNode);
+    }
 
     void setHeartbeatInterval(long newIntervalMillis) {
         intervalMillis = newIntervalMillis;
@@ -53,6 +61,7 @@ final class HeartbeatTable {
 
     void recordHeartbeat(Heartbeat heartbeat) {
         entries.put(heartbeat.member().nodeId(), new Entry(heartbeat, nowMillis));
+        inheritedDowntimeMillis.remove(heartbeat.member().nodeId());
     }
 
     /** Returns whether a node has reported a higher protocol version than {@code clusterVersion}. */
@@ -79,6 +88,19 @@ final class HeartbeatTable {
         Entry entry = entries.get(nodeId);
         long silentSinceMillis = entry == null ? NEW_LEADER_INTERVAL_COUNT * intervalMillis : entry.receivedAtMillis;
         return nowMillis - silentSinceMillis - downTimeoutMillis;
+    }
+
+    /** Like {@link #getDownMillis}, but includes earlier terms. */
+    long getTotalDownMillis(String nodeId) {
+        Long inheritedMillis = inheritedDowntimeMillis.get(nodeId);
+        return inheritedMillis == null ? getDownMillis(nodeId) : inheritedMillis + nowMillis;
+    }
+
+    /** Returns whether every host has reported in this term or is down, and none leads. */
+    boolean isLeaderless(Assignment assignment) {
+        return findLeader(assignment) == null
+                && assignment.getHosts().stream()
+                        .allMatch(nodeId -> entries.containsKey(nodeId) || getTotalDownMillis(nodeId) >= 0);
     }
 
     /** Returns whether the node has reported within the shortest down timeout. */

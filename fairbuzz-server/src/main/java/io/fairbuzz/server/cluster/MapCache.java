@@ -28,6 +28,8 @@ public final class MapCache implements ClusterView {
     /** A lease outlasts its token by a tenth of the lifetime, or by this, so that few tokens cause a map change. */
     private static final long MIN_LEASE_MARGIN_SECONDS = 10;
 
+    final DowntimeTracker downtimes = new DowntimeTracker();
+
     private final Object leaseLock = new Object();
     private final Deque<MapChange> recentChanges = new ArrayDeque<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();

@@ -127,7 +127,7 @@ final class MapPlanner {
     }
 
     private boolean isLost(String nodeId) {
-        return heartbeats.getDownMillis(nodeId) >= config.rebuildDelay().toMillis();
+        return heartbeats.getTotalDownMillis(nodeId) >= config.rebuildDelay().toMillis();
     }
 
     /** Returns the change that should follow {@code base}, or null if there is none. */
@@ -148,8 +148,8 @@ final class MapPlanner {
         balanceLoad(base, map);
         Set<String> lostNodeIds =
                 map.members.keySet().stream().filter(this::isLost).collect(Collectors.toSet());
-        ReplicaPlacer placer = new ReplicaPlacer(map, random);
-        placer.repairGroups(lostNodeIds, assignment -> heartbeats.findLeader(assignment) != null);
+        ReplicaPlacer placer = new ReplicaPlacer(map, heartbeats, random);
+        placer.repairGroups(lostNodeIds);
         boolean settled = heartbeats.getNowMillis() - lastMemberChangeMillis >= SETTLE_MILLIS;
         boolean hasCreatedShards = map.nextShardId > config.firstShardId();
         if (hasCreatedShards ? settled : map.members.size() >= config.initialNodeCount()) {

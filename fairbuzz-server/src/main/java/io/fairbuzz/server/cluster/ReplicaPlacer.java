@@ -24,6 +24,7 @@ final class ReplicaPlacer {
     private static final int SAME_MACHINE_COST = 100;
 
     private final MapEditor map;
+    private final HeartbeatTable heartbeats;
     private final RandomGenerator random;
     private final List<Member> candidates;
     private final long zoneCount;
@@ -32,7 +33,8 @@ final class ReplicaPlacer {
 
     private final Map<String, Integer> moveCounts = new HashMap<>();
 
-    ReplicaPlacer(MapEditor map, RandomGenerator random) {
+    ReplicaPlacer(MapEditor map, HeartbeatTable heartbeats, RandomGenerator random) {
+        this.heartbeats = heartbeats;
         this.map = map;
         this.random = random;
         this.candidates =
@@ -80,23 +82,20 @@ final class ReplicaPlacer {
         }
     }
 
-    /**
-     * Starts moves off {@code lostNodeIds}, then off draining nodes.
-     *
-     * @param hasLeader true without a live majority for a group that {@code recover} has reduced to its survivors
-     */
-    void repairGroups(Set<String> lostNodeIds, Predicate<Assignment> hasLeader) {
+    /** Starts moves off {@code lostNodeIds}, then off draining nodes. */
+    void repairGroups(Set<String> lostNodeIds) {
         for (Assignment assignment : map.listAssignments()) {
             if (!assignment.isPermanent() && !Collections.disjoint(assignment.replicas(), lostNodeIds)) {
                 // It needs all its members to form, and has no rooms. A new shard replaces it.
                 countAssignment(assignment, -1);
                 map.assignments.remove(assignment.shard());
-            } else if (hasLiveMajority(assignment) || hasLeader.test(assignment)) {
+            } else if (canCommit(assignment) || heartbeats.findLeader(assignment) != null) {
+                // A group that `recover` has reduced to its survivors has a leader without a live majority.
                 replaceFirstMatch(assignment, lostNodeIds::contains);
             }
         }
         for (Assignment assignment : map.listAssignments()) {
-            if (assignment.move() == null && hasLiveMajority(assignment)) {
+            if (assignment.move() == null && canCommit(assignment)) {
                 replaceFirstMatch(assignment, nodeId -> map.getMember(nodeId).draining());
             }
         }
@@ -110,7 +109,7 @@ final class ReplicaPlacer {
                     && assignment.move() == null
                     && assignment.replicas().size() < replicationFactor
                     && countMachines(candidates) >= replicationFactor
-                    && hasLiveMajority(assignment)) {
+                    && canCommit(assignment)) {
                 List<String> target = selectReplicas(assignment, replicationFactor);
                 if (target.stream().allMatch(nodeId -> getMoveCount(nodeId) < MAX_MOVES_PER_NODE)) {
                     putAssignment(assignment.withMove(map.getNewVersion(), target));
@@ -125,7 +124,9 @@ final class ReplicaPlacer {
         for (Assignment assignment : map.listAssignments()) {
             boolean idle = assignment.replicas().stream()
                     .allMatch(nodeId -> map.getMember(nodeId).isAvailable() && getMoveCount(nodeId) == 0);
-            List<String> target = assignment.formed() && idle ? findImprovement(assignment, minReplicaCount) : null;
+            List<String> target = assignment.formed() && idle && canCommit(assignment)
+                    ? findImprovement(assignment, minReplicaCount)
+                    : null;
             if (target != null && target.stream().allMatch(nodeId -> getMoveCount(nodeId) == 0)) {
                 putAssignment(assignment.withMove(map.getNewVersion(), target));
             }
@@ -208,6 +209,11 @@ final class ReplicaPlacer {
         return cost;
     }
 
+    /** A live majority alone does not suffice: a replica that cannot prove its disk current does not vote. */
+    private boolean canCommit(Assignment assignment) {
+        return hasLiveMajority(assignment) && !heartbeats.isLeaderless(assignment);
+    }
+
     private boolean hasLiveMajority(Assignment assignment) {
         return 2
                         * getMembers(assignment.replicas()).stream()
@@ -230,7 +236,7 @@ final class ReplicaPlacer {
             assignment.getTarget().forEach(nodeId -> replicaCounts.merge(nodeId, increment, Integer::sum));
         }
         // A move without a quorum transfers nothing, and must not block the repair of other groups.
-        if (assignment.move() != null && hasLiveMajority(assignment)) {
+        if (assignment.move() != null && canCommit(assignment)) {
             assignment.getTarget().forEach(nodeId -> moveCounts.merge(nodeId, increment, Integer::sum));
         }
     }

@@ -40,12 +40,16 @@ final class PlannerFixture {
     ClusterMap map = ClusterMap.EMPTY;
     int startedMoveCount;
     boolean movesComplete = true;
+    /** Shards that elect no leader, although their nodes may run. */
+    Set<Integer> stoppedShardIds = Set.of();
     /** Whether {@code recover} has reduced each group to its running members. */
     boolean recovered;
 
     private final SplittableRandom random;
     private final Map<Integer, Integer> seatCounts = new HashMap<>();
     private final Map<String, Map<Integer, Integer>> connections = new HashMap<>();
+    private final DowntimeTracker downtimes = new DowntimeTracker();
+    private long nowMillis;
     private int addedNodeCount;
 
     PlannerFixture(int replicationFactor, int initialNodeCount, List<Integer> readOnlyShardIds, long seed) {
@@ -73,6 +77,7 @@ final class PlannerFixture {
 
     void replaceControlLeader() {
         planner = new MapPlanner(config, random, () -> wallTime);
+        planner.heartbeats.inheritDowntimes(downtimes.getDowntimes(map));
     }
 
     void addNodes(int count, int machineCount, int zoneCount) {
@@ -102,6 +107,8 @@ final class PlannerFixture {
                 checkInvariants();
             }
             runningNodes.keySet().forEach(this::movePlayers);
+            downtimes.recordConfirmedMap(map, nowMillis, 3000);
+            nowMillis += 1000;
             planner.heartbeats.advanceClock(1000);
         }
     }
@@ -147,7 +154,9 @@ final class PlannerFixture {
                     .toList();
             int memberCount = recovered ? running.size() : assignment.replicas().size();
             int requiredCount = assignment.formed() ? memberCount / 2 + 1 : memberCount;
-            String leader = running.size() >= requiredCount ? running.getFirst() : "";
+            String leader = running.size() >= requiredCount && !stoppedShardIds.contains(assignment.shard())
+                    ? running.getFirst()
+                    : "";
             boolean moved = movesComplete
                     && assignment.move() != null
                     && assignment.getTarget().stream()
