@@ -1,20 +1,25 @@
 package io.fairbuzz.server.replication;
 
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import io.fairbuzz.server.storage.ChecksummedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
 
 /**
  * Marks log records and snapshots with a hash of their cluster and group, so that a single foreign file is detected.
- * Releases before 0.4.0 ignore the tag, and their untagged files are accepted. Thread-safe.
+ * Releases before 0.4.0 wrote no tag; see {@link #verifyUntaggedSegments}. Thread-safe.
  */
 final class OwnerTag {
     private static final String SNAPSHOT_FILE_NAME = "__owner";
+
+    /** Beside the log directory, in which release 0.4.0 expects only segments. */
+    private static final String UNTAGGED_LIST_FILE_NAME = "untagged-segments-v1";
 
     /** The Protocol Buffers key of the 64-bit field 1000. It precedes the fields of the library, which skips it. */
     private static final short FIELD_KEY = (short) 0xC13E;
@@ -66,6 +71,30 @@ final class OwnerTag {
         if (getHash() != UNKNOWN && tag != getHash()) {
             throw new IOException(source + " belongs to another cluster or group, not to "
                     + ReplicaDirectory.findOwner(logDirectory));
+        }
+    }
+
+    /**
+     * Takes the segments whose first record has no tag. The first call for a replica stores their names. No such segment is written
+     * afterward, so later calls refuse any other.
+     */
+    void verifyUntaggedSegments(List<Path> segments) throws IOException {
+        if (getHash() == UNKNOWN) {
+            return;
+        }
+        Path listFile = logDirectory.resolveSibling(UNTAGGED_LIST_FILE_NAME);
+        List<String> names = segments.stream()
+                .map(segment -> segment.getFileName().toString())
+                .toList();
+        if (!Files.exists(listFile)) {
+            ChecksummedFile.writeJson(listFile, names);
+        }
+        List<String> ownNames = List.of(ChecksummedFile.readJson(listFile, String[].class));
+        for (String name : names) {
+            if (!ownNames.contains(name)) {
+                throw new IOException(logDirectory.resolve(name) + " was written by a release before 0.4.0, but not by "
+                        + ReplicaDirectory.findOwner(logDirectory));
+            }
         }
     }
 

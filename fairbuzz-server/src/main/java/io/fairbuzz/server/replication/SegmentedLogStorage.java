@@ -95,9 +95,10 @@ final class SegmentedLogStorage implements LogStorage {
             List<Path> files = Directories.listFiles(Files.createDirectories(directory)).stream()
                     .filter(file -> !file.endsWith(ReplicaDirectory.OWNER_FILE_NAME))
                     .toList();
+            List<Path> untaggedFiles = new ArrayList<>();
             for (Path file : files) {
                 LogSegment previous = findLastSegment();
-                LogSegment segment = openSegment(file, file.equals(files.getLast()), options);
+                LogSegment segment = openSegment(file, file.equals(files.getLast()), options, untaggedFiles);
                 if (previous == null && segment.getFirstIndex() > maxFirstIndex) {
                     throw new IOException("the log segments or the snapshot before " + file
                             + " are missing: expected index=" + maxFirstIndex);
@@ -107,19 +108,25 @@ final class SegmentedLogStorage implements LogStorage {
                 }
                 segments.put(segment.getFirstIndex(), segment);
             }
+            ownerTag.verifyUntaggedSegments(untaggedFiles);
             DurableFiles.sync(directory);
         });
     }
 
-    private LogSegment openSegment(Path file, boolean isLast, LogStorageOptions options) throws IOException {
+    /** Adds {@code file} to {@code untaggedFiles} if its first record has no {@link OwnerTag}. */
+    private LogSegment openSegment(Path file, boolean isLast, LogStorageOptions options, List<Path> untaggedFiles)
+            throws IOException {
         Set<Long> tags = new HashSet<>();
         AtomicLong lastTerm = new AtomicLong();
         LogSegment segment = LogSegment.open(file, isLast, payload -> {
             LogEntry entry = V2Decoder.INSTANCE.decode(payload);
             registerConfiguration(entry, options);
             loadListener.accept(entry);
-            lastTerm.set(entry.getId().getTerm());
             OwnerTag.findTag(payload).ifPresent(tags::add);
+            boolean isFirstRecord = lastTerm.getAndSet(entry.getId().getTerm()) == 0;
+            if (isFirstRecord && tags.isEmpty()) {
+                untaggedFiles.add(file);
+            }
         });
         for (long tag : tags) {
             ownerTag.verifyTag(tag, file);

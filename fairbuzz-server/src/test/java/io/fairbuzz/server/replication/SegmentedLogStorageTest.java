@@ -1,7 +1,6 @@
 package io.fairbuzz.server.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
@@ -16,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -75,25 +75,56 @@ class SegmentedLogStorageTest {
         }
     }
 
-    /** Expected to fail: a segment of a release before 0.4.0 has no {@link OwnerTag}. */
     @Test
     void untaggedSegmentOfAnotherClusterIsFatal() throws IOException {
-        Path logDirectory = Files.createDirectories(directory.resolve("replica/log"));
-        new ReplicaDirectory(logDirectory.getParent()).claimFiles(new ReplicaDirectory.Owner("cluster", "a", "test"));
         appendBatch(1, 3);
+        Path logDirectory = claimLogDirectory();
+        reopenOwnedLog(logDirectory);
+        appendBatch(1, 3);
+        copyUntaggedSegments(logDirectory);
+
+        reopenOwnedLog(logDirectory);
+
+        assertThat(fatalErrors).isNotEmpty();
+    }
+
+    @Test
+    void untaggedSegmentFromBeforeTheUpgradeOpensAfterAppendsAndTruncations() throws IOException {
+        appendBatch(1, 3);
+        Path logDirectory = claimLogDirectory();
+        copyUntaggedSegments(logDirectory);
+        reopenOwnedLog(logDirectory);
+        appendBatch(4, 5);
+        reopenOwnedLog(logDirectory);
+        storage.truncateSuffix(2);
+
+        reopenOwnedLog(logDirectory);
+
+        assertThat(storage.getLastLogIndex()).isEqualTo(2);
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    private Path claimLogDirectory() throws IOException {
+        ReplicaDirectory replica = new ReplicaDirectory(directory.resolve("replica"));
+        replica.claimFiles(new ReplicaDirectory.Owner("cluster", "a", "test"));
+        return replica.getLogDirectory();
+    }
+
+    /** {@link #directory} has no owner, so its segments equal those of a release before 0.4.0. */
+    private void copyUntaggedSegments(Path logDirectory) throws IOException {
         for (Path file : Directories.listFiles(directory)) {
             if (file.toString().endsWith(LogSegment.FILE_SUFFIX)) {
-                Files.copy(file, logDirectory.resolve(file.getFileName()));
+                Files.copy(file, logDirectory.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
             }
         }
+    }
+
+    private void reopenOwnedLog(Path logDirectory) {
         storage.shutdown();
         storage = new SegmentedLogStorage(
                 logDirectory, SEGMENT_BYTES, new SimpleMeterRegistry(), (message, _) -> fatalErrors.add(message));
         storage.setExpectedState(0, 1);
         storage.init(options);
-
-        assertThat(storage.getLastLogIndex()).isEqualTo(3);
-        assertThatThrownBy(() -> assertThat(fatalErrors).isNotEmpty()).isInstanceOf(AssertionError.class);
     }
 
     @Test
