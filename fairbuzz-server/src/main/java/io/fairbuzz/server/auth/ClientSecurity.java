@@ -3,6 +3,7 @@ package io.fairbuzz.server.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fairbuzz.core.codec.Sha256;
+import io.fairbuzz.server.storage.AsciiText;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.ssl.SslContext;
@@ -213,8 +214,7 @@ public final class ClientSecurity implements AutoCloseable {
             revokedApiKeys = Map.of();
         }
         for (ByteBuffer content : keys.getRejectedContents()) {
-            KeyRevocations.findDeletedKeys(
-                            keys.get(), UTF_8.decode(content.duplicate()).toString())
+            KeyRevocations.findDeletedKeys(keys.get(), AsciiText.decodeText(content))
                     .filter(deletedKeys -> !deletedKeys.equals(revokedApiKeys))
                     .ifPresent(deletedKeys -> {
                         revokedApiKeys = deletedKeys;

@@ -41,9 +41,16 @@ public record AuthorityRotation(Path directory) {
             throw new IllegalArgumentException(
                     getNextKeyFile() + " is not in use yet; the step retire must follow activate");
         }
-        PemFiles.writeCertificates(
-                getCertificateFile(),
-                List.of(CertificateAuthority.load(directory).getCertificate()));
+        CertificateAuthority issuer = CertificateAuthority.load(directory);
+        if (issuer.getTrustedCertificates().size() == 1) {
+            throw new IllegalArgumentException(getCertificateFile()
+                    + " holds only one authority, so there is none to retire; to replace it, start with the step add");
+        }
+        if (!issuer.getCertificate().equals(issuer.getTrustedCertificates().getLast())) {
+            throw new IllegalArgumentException(directory.resolve(CertificateAuthority.KEY_FILE)
+                    + " is the key of the old authority; run activate and retire in the directory in which add ran");
+        }
+        PemFiles.writeCertificates(getCertificateFile(), List.of(issuer.getCertificate()));
     }
 
     private Path getCertificateFile() {

@@ -3,9 +3,12 @@ package io.fairbuzz.server.transport;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.fairbuzz.protocol.files.DurableFiles;
+import io.fairbuzz.server.storage.AsciiText;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -33,14 +36,14 @@ public final class PemFiles {
 
     /** Returns at least one certificate. Refuses a file with an incomplete block, which the JDK skips silently. */
     public static List<X509Certificate> readCertificates(Path file) throws IOException {
-        byte[] content = Files.readAllBytes(file);
+        String content = readText(file);
         try {
-            Collection<? extends Certificate> certificates =
-                    CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(content));
+            Collection<? extends Certificate> certificates = CertificateFactory.getInstance("X.509")
+                    .generateCertificates(new ByteArrayInputStream(content.getBytes(US_ASCII)));
             if (certificates.isEmpty()) {
                 throw new CertificateException("the file is empty");
             }
-            if (BLOCK_START.matcher(new String(content, US_ASCII)).results().count() > certificates.size()) {
+            if (BLOCK_START.matcher(content).results().count() > certificates.size()) {
                 throw new CertificateException("block " + (certificates.size() + 1) + " is truncated or damaged");
             }
             return certificates.stream()
@@ -56,7 +59,7 @@ public final class PemFiles {
     public static PrivateKey readPrivateKey(Path file) throws IOException {
         JcaPEMKeyConverter converter =
                 new JcaPEMKeyConverter().setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC");
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+        try (PEMParser parser = new PEMParser(new StringReader(readText(file)))) {
             for (Object section = parser.readObject(); section != null; section = parser.readObject()) {
                 if (section instanceof PrivateKeyInfo keyInfo) {
                     return converter.getPrivateKey(keyInfo);
@@ -75,6 +78,10 @@ public final class PemFiles {
 
     static void writePrivateKey(Path file, PrivateKey key) throws IOException {
         writeObjects(file, List.of(new JcaPKCS8Generator(key, null)));
+    }
+
+    private static String readText(Path file) throws IOException {
+        return AsciiText.decodeText(ByteBuffer.wrap(Files.readAllBytes(file)));
     }
 
     private static void writeObjects(Path file, List<?> objects) throws IOException {

@@ -12,6 +12,7 @@ import io.fairbuzz.protocol.signing.SignedCertificate;
 import io.fairbuzz.protocol.signing.SigningKeySet;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -207,6 +208,19 @@ class ClientSecurityTest {
         reloadKeys(validText);
         assertThat(security.getAccess(apiKey)).isEqualTo(Access.WRITE);
         assertThat(security.createReport().problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void revokesADeletedApiKeyInAnInvalidFileWithAByteOrderMark(String charsetName) throws IOException {
+        String apiKey = keys.apiKeys().getFirst();
+        String text = "\uFEFF" + Files.readString(keysFile).replace(apiKey + '"', "n".repeat(32) + "\",");
+        Files.writeString(keysFile, text, Charset.forName(charsetName));
+        security.reloadFiles();
+        security.reloadFiles();
+
+        assertThat(security.getAccess(apiKey)).isEqualTo(Access.PUBLIC);
+        assertThat(security.getAccess(keys.readOnlyApiKeys().getFirst())).isEqualTo(Access.READ);
     }
 
     @Test

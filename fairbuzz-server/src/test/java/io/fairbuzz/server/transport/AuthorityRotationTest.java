@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuthorityRotationTest {
     @TempDir
@@ -65,6 +68,7 @@ class AuthorityRotationTest {
     @Test
     void refusesStepsOutOfOrder() throws IOException {
         assertThatThrownBy(rotation::activateNewAuthority).hasMessageContaining("must directly follow add");
+        assertThatThrownBy(rotation::retireOldAuthority).hasMessageContaining("none to retire");
         rotation.addNewAuthority();
         String expectedTrust = CertificateAuthority.load(directory).describeTrust();
         assertThatThrownBy(rotation::addNewAuthority).hasMessageEndingWith("the next step is activate");
@@ -72,6 +76,31 @@ class AuthorityRotationTest {
         assertThat(issueCredentials("n1").describeTrust()).isEqualTo(expectedTrust);
         rotation.activateNewAuthority();
         assertThatThrownBy(rotation::addNewAuthority).hasMessageEndingWith("the next step is retire");
+    }
+
+    @Test
+    void refusesToRetireTheNewAuthorityInACopyFromBeforeActivate() throws IOException {
+        rotation.addNewAuthority();
+        Files.delete(directory.resolve("ca-next.key"));
+
+        assertThatThrownBy(rotation::retireOldAuthority).hasMessageContaining("key of the old authority");
+        assertThat(CertificateAuthority.load(directory).getTrustedCertificates())
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void readsPemBlocksThatEachHaveAByteOrderMark(String charsetName) throws IOException {
+        rotation.addNewAuthority();
+        String expectedTrust = CertificateAuthority.load(directory).describeTrust();
+        for (Path file : List.of(directory.resolve("ca.crt"), directory.resolve("ca.key"))) {
+            String text = Files.readString(file)
+                    .replace("-----BEGIN", "\uFEFF-----BEGIN")
+                    .replace("\n", "\r\n");
+            Files.writeString(file, text, Charset.forName(charsetName));
+        }
+
+        assertThat(CertificateAuthority.load(directory).describeTrust()).isEqualTo(expectedTrust);
     }
 
     @Test
