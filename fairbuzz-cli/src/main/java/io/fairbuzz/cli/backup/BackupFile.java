@@ -12,7 +12,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
-import java.time.Instant;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Map;
@@ -60,19 +60,10 @@ public final class BackupFile implements Closeable {
                     "cluster.read_only_shards",
                     shards.stream().map(String::valueOf).collect(Collectors.joining(",")),
                     "cluster.first_shard_id",
-                    String.valueOf(computeFirstShardId(Collections.max(shards), Instant.now())),
+                    String.valueOf(HistoryOffsets.generateFirstShardId(Collections.max(shards), new SecureRandom())),
                     "cluster.backup_id",
                     backup.computeId());
         }
-    }
-
-    /** Returns an ID above those of the original cluster and of every earlier restore, of which the backup knows nothing. */
-    static int computeFirstShardId(int maxShardId, Instant now) {
-        if (!HistoryOffsets.isValidTime(now.toEpochMilli())) {
-            throw new IllegalArgumentException(
-                    "a restore derives its shard IDs from this machine's clock, which is wrong: now=" + now);
-        }
-        return HistoryOffsets.computeNextShardId(maxShardId, now.toEpochMilli());
     }
 
     Path getPath() {

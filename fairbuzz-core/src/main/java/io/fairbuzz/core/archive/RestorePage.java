@@ -11,7 +11,7 @@ import java.util.List;
  * @param backupId identifies the backup. The first page binds the shard to it.
  * @param index counts the shard's pages from 0
  * @param isLast whether this page finishes the restore
- * @param minResumePosition a lower bound of {@link FeedGap#resumePosition}. It should grow with time, so that two restores of one
+ * @param minResumePosition a lower bound of {@link FeedGap#resumePosition}. It is random, so that two restores of one
  *     backup do not share feed positions.
  */
 public record RestorePage(String backupId, int index, boolean isLast, long minResumePosition, List<StoredValue> values)

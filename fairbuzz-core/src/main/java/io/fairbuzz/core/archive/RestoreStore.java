@@ -1,6 +1,7 @@
 package io.fairbuzz.core.archive;
 
 import io.fairbuzz.core.codec.MalformedDataException;
+import io.fairbuzz.core.model.HistoryOffsets;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +48,8 @@ public final class RestoreStore {
     }
 
     /**
-     * For the primary. If {@code lastPosition} is ahead of the clock in {@code page}, as soon after a restore, the result counts that
-     * clock from the end of the shortest gap, so that two restores of one backup still differ.
+     * For the primary. If the random position in {@code page} precedes the end of the shortest gap after {@code lastPosition}, the
+     * result counts it from there, so that two restores of one backup still differ.
      */
     public RestorePage raiseResumePosition(RestorePage page, long lastPosition) {
         long minPosition = page.isLast() ? computeMinResumePosition(lastPosition) : 0;
@@ -58,7 +59,7 @@ public final class RestoreStore {
                         page.backupId(),
                         page.index(),
                         page.isLast(),
-                        minPosition + Math.floorMod(page.minResumePosition(), MIN_GAP_LENGTH),
+                        minPosition + Math.floorMod(page.minResumePosition(), HistoryOffsets.FEED_OFFSET_BOUND),
                         page.values());
     }
 

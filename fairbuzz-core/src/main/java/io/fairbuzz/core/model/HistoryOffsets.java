@@ -1,48 +1,34 @@
 package io.fairbuzz.core.model;
 
+import java.util.random.RandomGenerator;
+
 /**
  * The shard IDs and feed positions that a new history skips. Two restores or recoveries from one state cannot know of each other, so
- * the wall clock separates them.
+ * each draws its own at random. See journal/decisions/random-history-ids.md.
  */
 public final class HistoryOffsets {
-    /** Fits into the 9 digits of a room ID. */
-    public static final int MAX_ELAPSED_SECONDS = 999_000_000;
+    /** Leaves a million further shard IDs within the 9 digits of a room ID. */
+    public static final int MAX_FIRST_SHARD_ID = 999_000_000;
 
     /** Exceeds the number of shards that a lost history has created. */
     public static final int RESERVED_SHARD_COUNT = 10_000;
 
-    private static final int OFFSET_CYCLE_SECONDS = 10_000_000;
+    /** Hundreds of such offsets in a row keep a feed position below 2^53, which every JSON parser reads exactly. */
+    public static final long FEED_OFFSET_BOUND = 1L << 44;
 
-    /** Exceeds the lasting event rate of a shard. */
-    private static final long FEED_POSITIONS_PER_MILLISECOND = 100;
-
-    /** 2025-01-01T00:00:00Z. */
-    private static final long ORIGIN_MILLIS = 1_735_689_600_000L;
+    /** A history draws from this fraction of the unused shard IDs, and leaves the rest to its successors. */
+    private static final int SHARD_RANGE_DIVISOR = 8;
 
     private HistoryOffsets() {}
 
-    /** Returns whether the offsets rise with {@code epochMillis}. Outside that period, they repeat in cycles. */
-    public static boolean isValidTime(long epochMillis) {
-        return computeElapsedMillis(epochMillis) == epochMillis - ORIGIN_MILLIS;
+    /** Returns the first shard ID of a history that continues from a state whose IDs end at {@code maxShardId}. */
+    public static int generateFirstShardId(int maxShardId, RandomGenerator random) {
+        int minShardId = maxShardId + RESERVED_SHARD_COUNT;
+        return minShardId + random.nextInt(Math.max(1, (MAX_FIRST_SHARD_ID - minShardId) / SHARD_RANGE_DIVISOR));
     }
 
-    /**
-     * Counts seconds, because no cluster lastingly creates a shard in each. If {@code maxShardId} is ahead of the clock, the seconds
-     * count from it, in cycles of {@link #OFFSET_CYCLE_SECONDS}.
-     */
-    public static int computeNextShardId(int maxShardId, long epochMillis) {
-        int elapsedSeconds = (int) (computeElapsedMillis(epochMillis) / 1000);
-        return elapsedSeconds > maxShardId
-                ? elapsedSeconds
-                : maxShardId + RESERVED_SHARD_COUNT + elapsedSeconds % OFFSET_CYCLE_SECONDS;
-    }
-
-    /** Returns what a recovery adds to its feed gap. */
-    public static long computeFeedOffset(long epochMillis) {
-        return computeElapsedMillis(epochMillis) * FEED_POSITIONS_PER_MILLISECOND;
-    }
-
-    private static long computeElapsedMillis(long epochMillis) {
-        return Math.floorMod(epochMillis - ORIGIN_MILLIS, MAX_ELAPSED_SECONDS * 1000L);
+    /** Returns what a restore or a recovery adds to its feed gap. */
+    public static long generateFeedOffset(RandomGenerator random) {
+        return random.nextLong(FEED_OFFSET_BOUND);
     }
 }

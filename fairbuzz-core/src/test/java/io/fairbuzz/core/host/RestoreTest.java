@@ -151,10 +151,10 @@ class RestoreTest {
     }
 
     @Test
-    void twoRestoresOfAFeedThatIsAheadOfTheClockResumeAtDistantPositions() {
+    void twoRestoresOfAFeedThatIsAheadOfTheRandomPositionResumeAtDistantPositions() {
         long lastPosition = 1L << 51;
         List<Long> positions = Stream.of(lastPosition + 1_000_000, lastPosition + 2_000_000)
-                .map(clockMicros -> new RestorePage("a", 1, true, clockMicros, List.of()))
+                .map(position -> new RestorePage("a", 1, true, position, List.of()))
                 .map(page -> restored.getArchive()
                         .getRestore()
                         .raiseResumePosition(page, lastPosition)

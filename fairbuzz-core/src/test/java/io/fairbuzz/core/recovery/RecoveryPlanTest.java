@@ -11,7 +11,6 @@ import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.HistoryOffsets;
 import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.model.RoomSettings;
-import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -21,7 +20,7 @@ class RecoveryPlanTest {
     private static final List<String> MEMBERS = List.of("a", "b", "c");
 
     private final Random random = new Random(1);
-    private Instant now = Instant.parse("2030-01-01T00:00:00Z");
+    private final Random offsetRandom = new Random(2);
 
     @Test
     void twoRecoveriesFromOneLogUseDistantFeedPositions() {
@@ -36,9 +35,8 @@ class RecoveryPlanTest {
     void twoRecoveriesWithEqualRandomStepsUseDifferentFeedPositions() {
         long firstPosition = computeResumePosition();
         random.setSeed(1);
-        now = now.plusSeconds(20);
 
-        assertThat(computeResumePosition()).isGreaterThan(firstPosition + 1_000_000);
+        assertThat(Math.abs(computeResumePosition() - firstPosition)).isGreaterThan(1_000_000);
     }
 
     @Test
@@ -64,7 +62,7 @@ class RecoveryPlanTest {
                 .reset();
         ShardState state = new ShardState(new Archive(new MemoryStore()));
         LogRecord mark = new LogRecord.MarkHistoryLoss(
-                ResetEpochs.getEpoch(reset.term()), true, HistoryOffsets.computeFeedOffset(now.toEpochMilli()));
+                ResetEpochs.getEpoch(reset.term()), true, HistoryOffsets.generateFeedOffset(offsetRandom));
         state.applyRecord(LogRecord.read(new BinaryReader(mark.encode())));
         return state;
     }

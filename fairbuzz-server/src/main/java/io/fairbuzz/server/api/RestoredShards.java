@@ -7,8 +7,10 @@ import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.model.HistoryOffsets;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.server.cluster.ClusterView;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,8 +43,7 @@ final class RestoredShards {
     /** Returns the progress after the page. Unless it is the page that the shard expects, it has no effect. */
     CompletableFuture<RestoreProgress> importPage(
             int shard, String backupId, int index, boolean isLast, List<StoredValue> values) {
-        // No shard appends an event in each microsecond, so the positions of an earlier restore are lower.
-        long minResumePosition = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        long minResumePosition = HistoryOffsets.generateFeedOffset(new SecureRandom());
         return shards.callRooms(
                         shard,
                         new HostRequest.ImportPage(new RestorePage(backupId, index, isLast, minResumePosition, values)))

@@ -168,11 +168,11 @@ final class ShardCalls {
             return admin.confirmMap().handle((_, failure) -> {
                 boolean isAbsent =
                         failure == null && cluster.getReplicas(shard).isEmpty() && !cluster.isReadOnly(shard);
-                // In a restored cluster, an earlier restore under a later clock may have created any shard.
+                // In a restored cluster, another restore of the backup may have created any shard.
                 if (isAbsent && cluster.isReadOnly(0)) {
                     throw createError(HostReply.Reason.NOT_IN_BACKUP, subject);
                 }
-                if (isAbsent && cluster.mayHaveLostShard(shard)) {
+                if (isAbsent && cluster.mayHaveLostShards()) {
                     throw createError(HostReply.Reason.DATA_MAY_BE_LOST, subject);
                 }
                 throw isAbsent

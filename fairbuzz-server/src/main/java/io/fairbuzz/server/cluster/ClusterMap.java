@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.config.HostPort;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the control group's state: the members and the assignment of every Raft group. */
 final class ClusterMap {
-    static final ClusterMap EMPTY = new ClusterMap("", 0, Map.of(), Map.of(), 0, 0, Map.of(), List.of(), List.of());
+    static final ClusterMap EMPTY =
+            new ClusterMap("", 0, Map.of(), Map.of(), 0, 0, Map.of(), List.of(), List.of(), Map.of());
 
     /** Random, and chosen by the first control leader, so that two clusters with equal keys never mix their maps. */
     final String clusterId;
@@ -30,6 +32,10 @@ final class ClusterMap {
     final List<String> drainWriteIds;
 
     final List<EndpointLease> endpointLeases;
+
+    /** The last known peer address of each founder, by node ID. It outlasts the founder's removal. */
+    final Map<String, HostPort> founderAddresses;
+
     final List<Member> members;
     final List<Member> availableMembers;
     final List<Integer> shardIds;
@@ -55,7 +61,8 @@ final class ClusterMap {
             int protocolVersion,
             Map<String, Long> drainTombstones,
             List<String> drainWriteIds,
-            List<EndpointLease> endpointLeases) {
+            List<EndpointLease> endpointLeases,
+            Map<String, HostPort> founderAddresses) {
         this.clusterId = clusterId;
         this.version = version;
         this.nextShardId = nextShardId;
@@ -63,6 +70,7 @@ final class ClusterMap {
         this.drainTombstones = drainTombstones;
         this.drainWriteIds = drainWriteIds;
         this.endpointLeases = endpointLeases;
+        this.founderAddresses = founderAddresses;
         this.membersById = membersById;
         this.assignmentsByShard = assignmentsByShard;
         this.members = List.copyOf(membersById.values());
@@ -95,6 +103,7 @@ final class ClusterMap {
         Map<String, Long> newTombstones = drainTombstones;
         List<String> newWriteIds = drainWriteIds;
         List<EndpointLease> newLeases = endpointLeases;
+        Map<String, HostPort> newFounderAddresses = founderAddresses;
         for (MapChange change : changes) {
             if (change.baseVersion() == 0) {
                 newMembers.clear();
@@ -102,10 +111,12 @@ final class ClusterMap {
                 newTombstones = Map.of();
                 newWriteIds = List.of();
                 newLeases = List.of();
+                newFounderAddresses = Map.of();
             }
             newWriteIds = Objects.requireNonNullElse(change.drainWriteIds(), newWriteIds);
             newTombstones = Objects.requireNonNullElse(change.drainTombstones(), newTombstones);
             newLeases = Objects.requireNonNullElse(change.endpointLeases(), newLeases);
+            newFounderAddresses = Objects.requireNonNullElse(change.founderAddresses(), newFounderAddresses);
             change.members().forEach(member -> newMembers.put(member.nodeId(), member));
             change.removedNodeIds().forEach(newMembers::remove);
             change.assignments().forEach(assignment -> newAssignments.put(assignment.shard(), assignment));
@@ -121,7 +132,8 @@ final class ClusterMap {
                 last.protocolVersion(),
                 newTombstones,
                 newWriteIds,
-                newLeases);
+                newLeases,
+                newFounderAddresses);
     }
 
     MapChange toSnapshot() {
@@ -148,7 +160,8 @@ final class ClusterMap {
                 protocolVersion,
                 drainTombstones,
                 drainWriteIds,
-                endpointLeases);
+                endpointLeases,
+                founderAddresses);
     }
 
     /** Returns the assignments in shard order, the control group's first. */

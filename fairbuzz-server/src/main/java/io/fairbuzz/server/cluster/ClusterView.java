@@ -24,8 +24,8 @@ public interface ClusterView {
     /** Returns whether {@code shard} predates a restore, and so must refuse every write. It need not exist. */
     boolean isReadOnly(int shard);
 
-    /** Returns whether {@code shard}, which the map lacks, may have existed before a recovery of the control group. */
-    boolean mayHaveLostShard(int shard);
+    /** Returns whether the control group was recovered. Its lost histories may have created a shard with any ID. */
+    boolean mayHaveLostShards();
 
     /** Returns the node IDs that hold {@code shard}, preferred leader first; empty if the shard is unknown. */
     List<String> getReplicas(int shard);

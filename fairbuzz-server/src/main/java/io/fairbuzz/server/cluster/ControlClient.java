@@ -133,22 +133,8 @@ public final class ControlClient implements ClusterAdmin {
         } else if (suggested != null) {
             lastLeader = suggested;
         }
-        notifyRemovedFounders(payload);
+        FounderNotifier.notifyFounders(config, cache.getMap(), transport, payload);
         return newLeader != null;
-    }
-
-    /**
-     * If this node leads and no founder is in service, tells the founders that the cluster exists. No other node contacts them, so with empty disks they would form
-     * another. Does not block.
-     */
-    private void notifyRemovedFounders(byte[] payload) {
-        ClusterMap map = cache.getMap();
-        if (transport.getLocalNodeId().equals(leader)
-                && config.founders().stream().noneMatch(map::isAvailable)) {
-            config.founders().stream()
-                    .filter(nodeId -> !map.getHosts(Assignment.CONTROL_GROUP).contains(nodeId))
-                    .forEach(nodeId -> transport.request(nodeId, MessageType.CONTROL, payload, ADMIN_TIMEOUT));
-        }
     }
 
     /** Returns the current heartbeat of {@code nodeId}. */

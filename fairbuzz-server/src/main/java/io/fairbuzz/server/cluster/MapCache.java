@@ -141,8 +141,8 @@ public final class MapCache implements ClusterView {
     }
 
     @Override
-    public boolean mayHaveLostShard(int shard) {
-        return ResetEpochs.getEpoch(map.version) > 0 && shard < map.nextShardId;
+    public boolean mayHaveLostShards() {
+        return ResetEpochs.getEpoch(map.version) > 0;
     }
 
     @Override

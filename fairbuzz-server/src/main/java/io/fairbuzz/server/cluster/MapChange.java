@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.config.HostPort;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainTombstones replaces {@link ClusterMap#drainTombstones}; null if they are unchanged, and before release 0.4.0
  * @param drainWriteIds the same for {@link ClusterMap#drainWriteIds}
  * @param endpointLeases replaces {@link ClusterMap#endpointLeases} in the same way
+ * @param founderAddresses replaces {@link ClusterMap#founderAddresses} in the same way; null before release 0.5.0
  */
 record MapChange(
         int format,
@@ -28,7 +30,8 @@ record MapChange(
         int protocolVersion,
         @Nullable Map<String, Long> drainTombstones,
         @Nullable List<String> drainWriteIds,
-        @Nullable List<EndpointLease> endpointLeases) {
+        @Nullable List<EndpointLease> endpointLeases,
+        @Nullable Map<String, HostPort> founderAddresses) {
     static final int FORMAT = 1;
 
     MapChange {

@@ -1,6 +1,7 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.config.HostPort;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -18,6 +19,7 @@ final class MapEditor {
     final Map<String, Member> members = new TreeMap<>();
     final Map<Integer, Assignment> assignments = new TreeMap<>();
     final Map<String, Long> drainTombstones = new TreeMap<>();
+    final Map<String, HostPort> founderAddresses = new TreeMap<>();
     List<EndpointLease> endpointLeases;
     int nextShardId;
     int protocolVersion;
@@ -30,6 +32,7 @@ final class MapEditor {
         this.protocolVersion = base.protocolVersion;
         this.endpointLeases = base.endpointLeases;
         drainTombstones.putAll(base.drainTombstones);
+        founderAddresses.putAll(base.founderAddresses);
         base.members.forEach(this::putMember);
         base.getAssignments().forEach(this::putAssignment);
     }
@@ -87,7 +90,9 @@ final class MapEditor {
                 .toList();
         boolean hasEqualTombstones = drainTombstones.equals(base.drainTombstones);
         boolean hasEqualLeases = endpointLeases.equals(base.endpointLeases);
+        boolean hasEqualFounders = founderAddresses.equals(base.founderAddresses);
         if (changedMembers.isEmpty()
+                && hasEqualFounders
                 && hasEqualLeases
                 && hasEqualTombstones
                 && addedDrainWriteIds.isEmpty()
@@ -110,7 +115,8 @@ final class MapEditor {
                 protocolVersion,
                 hasEqualTombstones ? null : Map.copyOf(drainTombstones),
                 addedDrainWriteIds.isEmpty() ? null : listDrainWriteIds(),
-                hasEqualLeases ? null : endpointLeases);
+                hasEqualLeases ? null : endpointLeases,
+                hasEqualFounders ? null : Map.copyOf(founderAddresses));
     }
 
     /** Evicts the oldest IDs of the base map, but none that this change adds. */

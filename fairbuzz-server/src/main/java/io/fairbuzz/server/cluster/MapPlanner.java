@@ -145,6 +145,7 @@ final class MapPlanner {
         map.endpointLeases = mergeLeases(base.endpointLeases);
         recordProgress(map);
         raiseProtocolVersion(map);
+        recordFounderAddresses(map);
         balanceLoad(base, map);
         Set<String> lostNodeIds =
                 map.members.keySet().stream().filter(this::isLost).collect(Collectors.toSet());
@@ -182,7 +183,7 @@ final class MapPlanner {
             }
         }
         int nextShardId = cached.hasWritableShards()
-                ? HistoryOffsets.computeNextShardId(cached.nextShardId, wallClock.millis())
+                ? HistoryOffsets.generateFirstShardId(cached.nextShardId, random)
                 : cached.nextShardId;
         return cached.createChangeFrom(base, Math.max(epoch * ResetEpochs.LENGTH, cached.version + 1), nextShardId);
     }
@@ -205,6 +206,19 @@ final class MapPlanner {
                 .min()
                 .orElse(0);
         map.protocolVersion = Math.max(map.protocolVersion, commonVersion);
+    }
+
+    /** The seeds supply the address of a founder that an earlier release has removed. */
+    private void recordFounderAddresses(MapEditor map) {
+        if (map.protocolVersion < NodeProtocol.VERSION_5) {
+            return;
+        }
+        config.seeds().forEach(seed -> map.founderAddresses.putIfAbsent(seed.nodeId(), seed.peerAddress()));
+        map.founderAddresses.keySet().retainAll(config.founders());
+        config.founders().stream()
+                .filter(map.members::containsKey)
+                .forEach(nodeId ->
+                        map.founderAddresses.put(nodeId, map.getMember(nodeId).peerAddress()));
     }
 
     private void addFoundingGroups(MapEditor map) {

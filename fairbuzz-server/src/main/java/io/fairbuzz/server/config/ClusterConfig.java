@@ -27,8 +27,6 @@ public record ClusterConfig(
         List<String> fallbackUrls,
         boolean rebalancesPlayers) {
     public static final int MAX_NODE_COUNT = 4096;
-    /** A room ID holds at most 9 digits of its shard ID. */
-    private static final int MAX_FIRST_SHARD_ID = HistoryOffsets.MAX_ELAPSED_SECONDS;
 
     public static ClusterConfig parse(Settings settings) {
         List<Seed> seeds = settings.getList("cluster.seeds", Seed::parse);
@@ -45,7 +43,7 @@ public record ClusterConfig(
         }
         int replicationFactor = settings.findValue("cluster.replication_factor", ClusterConfig::parseReplicationFactor)
                 .orElse(3);
-        int firstShardId = settings.getInt("cluster.first_shard_id", 0, 0, MAX_FIRST_SHARD_ID);
+        int firstShardId = settings.getInt("cluster.first_shard_id", 0, 0, HistoryOffsets.MAX_FIRST_SHARD_ID);
         List<Integer> readOnlyShardIds =
                 settings.getList("cluster.read_only_shards", text -> Settings.parseInt(text, 0, Integer.MAX_VALUE));
         if (readOnlyShardIds.stream().anyMatch(shardId -> shardId >= firstShardId)) {

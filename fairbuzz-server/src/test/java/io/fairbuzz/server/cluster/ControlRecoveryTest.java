@@ -3,7 +3,10 @@ package io.fairbuzz.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.model.HistoryOffsets;
 import io.fairbuzz.core.model.ResetEpochs;
+import io.fairbuzz.server.config.HostPort;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -37,7 +40,7 @@ class ControlRecoveryTest {
 
         assertThat(cache.getMap().version).isEqualTo(ResetEpochs.LENGTH);
         assertThat(cache.getMap().getAssignments()).containsExactlyElementsOf(cached.getAssignments());
-        assertThat(cache.mayHaveLostShard(cached.nextShardId)).isTrue();
+        assertThat(cache.mayHaveLostShards()).isTrue();
         assertThat(cache.getChangesAfter(cached.version + 1))
                 .containsExactly(cache.getMap().toSnapshot());
     }
@@ -46,10 +49,10 @@ class ControlRecoveryTest {
     void twoRecoveriesFromOneMapIssueDifferentShardIds() {
         int firstShardId =
                 fixture.planner.planEpochStart(fixture.map, fixture.map, 1).nextShardId();
-        fixture.wallTime = fixture.wallTime.plusSeconds(60);
+        int secondShardId =
+                fixture.planner.planEpochStart(fixture.map, fixture.map, 1).nextShardId();
 
-        assertThat(fixture.planner.planEpochStart(fixture.map, fixture.map, 1).nextShardId())
-                .isEqualTo(firstShardId + 60);
+        assertThat(Math.abs(secondShardId - firstShardId)).isGreaterThan(HistoryOffsets.RESERVED_SHARD_COUNT);
     }
 
     @Test
@@ -57,6 +60,23 @@ class ControlRecoveryTest {
         fixture.sendHeartbeats();
 
         assertThat(fixture.planner.planChange(ClusterMap.EMPTY)).isNull();
+    }
+
+    @Test
+    void mapKeepsTheAddressOfARemovedFounderFromProtocolVersion5() {
+        fixture.addNodes(1, Integer.MAX_VALUE, 1);
+        fixture.runSeconds(5);
+        assertThat(fixture.map.founderAddresses).isEmpty();
+        fixture.runningNodes.keySet().forEach(nodeId -> fixture.protocolVersions.put(nodeId, NodeProtocol.VERSION_5));
+        fixture.runSeconds(1);
+
+        fixture.runningNodes.remove("n1");
+        fixture.runSeconds(2 * PlannerFixture.REBUILD_DELAY_SECONDS);
+
+        assertThat(fixture.map.findMember("n1")).isNull();
+        assertThat(ClusterMap.EMPTY.applyChanges(List.of(fixture.map.toSnapshot())).founderAddresses)
+                .containsOnlyKeys("n1", "n2", "n3")
+                .containsEntry("n1", new HostPort("n1", 1));
     }
 
     /** Expected to fail: founders that no member reaches receive the same heartbeats as those of a new cluster. */

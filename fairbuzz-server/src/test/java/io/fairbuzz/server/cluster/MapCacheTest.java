@@ -33,7 +33,7 @@ class MapCacheTest {
                 Assignment.createUnformed(0, List.of("n1"), true),
                 Assignment.createUnformed(100, List.of("n1"), false));
         restored.acceptChanges(List.of(new MapChange(
-                MapChange.FORMAT, "a", 0, 1, List.of(), List.of(), shards, List.of(), 101, 4, null, null, null)));
+                MapChange.FORMAT, "a", 0, 1, List.of(), List.of(), shards, List.of(), 101, 4, null, null, null, null)));
         MapCache original = new MapCache(100, List.of());
         original.acceptChanges(List.of(createChange("a", 1)));
 
@@ -99,6 +99,7 @@ class MapCacheTest {
                 List.of(version - 1),
                 version + 1,
                 2,
+                null,
                 null,
                 null,
                 null);
