@@ -71,12 +71,9 @@ record HostedServices(
     }
 
     @Override
-    public void movePlayers(PlayerMove move, String endpoint) {
+    public void movePlayers(PlayerMove move) {
         if (clientPort.isDone()) {
-            clientPort
-                    .join()
-                    .getPlayerMover()
-                    .movePlayers(move.shard(), endpoint, move.playerCount(), move.toPrimary());
+            clientPort.join().movePlayers(move);
         }
     }
 

@@ -2,7 +2,6 @@ package io.fairbuzz.server;
 
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.protocol.host.HostLimits;
-import io.fairbuzz.server.api.EndpointSelector;
 import io.fairbuzz.server.api.HostApi;
 import io.fairbuzz.server.api.NodeHealth;
 import io.fairbuzz.server.auth.ClientSecurity;
@@ -20,7 +19,7 @@ import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.config.Settings;
 import io.fairbuzz.server.gateway.ClientPort;
 import io.fairbuzz.server.gateway.ClientPortOptions;
-import io.fairbuzz.server.gateway.EndpointProvider;
+import io.fairbuzz.server.gateway.NodeEndpoints;
 import io.fairbuzz.server.metrics.LagMeter;
 import io.fairbuzz.server.metrics.LogSyncMeter;
 import io.fairbuzz.server.metrics.NodeMetrics;
@@ -69,6 +68,7 @@ public final class Node implements AutoCloseable {
     private final ReplicationOptions replicationOptions;
     private final int eventLoopCount;
     private final int maxConnectionCount;
+    private final boolean standbyEnabled;
     private final Duration shutdownTimeout;
     private final Duration warmUpTimeLimit;
     private final int defaultRetentionSeconds;
@@ -89,6 +89,7 @@ public final class Node implements AutoCloseable {
                 settings.getInt("client.event_loops", Runtime.getRuntime().availableProcessors(), 1, 1024);
         maxConnectionCount = settings.getInt(
                 "client.max_connections", ClientPortOptions.computeDefaultMaxConnectionCount(), 1, Integer.MAX_VALUE);
+        standbyEnabled = settings.getBoolean("client.offer_standby", true);
         shutdownTimeout = Duration.ofMillis(settings.getInt("node.shutdown_timeout_ms", 30_000, 0, 600_000));
         warmUpTimeLimit = Duration.ofMillis(settings.getInt("node.warm_up_ms", 6_000, 0, 600_000));
         defaultRetentionSeconds =
@@ -193,7 +194,6 @@ public final class Node implements AutoCloseable {
                 this::isIsolated);
         HostApi hostApi = addComponent(new HostApi(
                 shardClient, cluster, control, transport, security, meters, health, defaultRetentionSeconds, backupId));
-        EndpointSelector endpoints = new EndpointSelector(cluster);
         ClientPortOptions portOptions = new ClientPortOptions(
                 clientAddress,
                 eventLoopCount,
@@ -222,11 +222,7 @@ public final class Node implements AutoCloseable {
         newAgent.joinCluster();
         newAgent.waitForRecovery(MAX_CLIENT_PORT_DELAY);
         ClientPort clientPort = addComponent(ClientPort.start(
-                portOptions,
-                router,
-                security,
-                roomId -> new EndpointProvider.Endpoints(
-                        endpoints.selectEndpoints(roomId, config.nodeId()), endpoints.findEndpoint(config.nodeId()))));
+                portOptions, router, security, new NodeEndpoints(cluster, config.nodeId(), standbyEnabled)));
         transport.addDisconnectListener(clientPort::onNodeDisconnected);
         openClientPort.complete(clientPort);
         addComponent(CollectionScheduler.start());

@@ -4,6 +4,9 @@ package io.fairbuzz.protocol.player;
 public final class PlayerProtocol {
     public static final String PATH = "/v1/play";
 
+    /** The query parameter of an endpoint that tells a load balancer which node to prefer. */
+    public static final String NODE_PARAMETER = "node";
+
     /** Payload limit of a client message, summed over its fragments. */
     public static final int MAX_CLIENT_FRAME_BYTES = 4096;
 

@@ -3,12 +3,18 @@ package io.fairbuzz.server.api;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.cluster.Member;
+import io.fairbuzz.server.cluster.MemberEndpoints;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the WebSocket endpoints of a room's players. Thread-safe; each call is O(replica count). */
@@ -29,15 +35,22 @@ public final class EndpointSelector {
     /** One room uses this many of those nodes. Each costs the primary a copy of the room's prompt and ruling. */
     private static final int ROOM_FALLBACK_NODE_COUNT = 8;
 
+    private static final int STANDBY_ENDPOINT_COUNT = 2;
+
+    /** With two zones of equal size, this many random members include one in the other zone 255 times in 256. */
+    private static final int STANDBY_SAMPLE_SIZE = 8;
+
     private final ClusterView cluster;
+    private final MemberEndpoints memberEndpoints;
 
     public EndpointSelector(ClusterView cluster) {
         this.cluster = cluster;
+        this.memberEndpoints = new MemberEndpoints(cluster);
     }
 
     public @Nullable String findEndpoint(String nodeId) {
         Member member = cluster.findMember(nodeId);
-        return member == null ? null : member.getPlayUrl();
+        return member == null ? null : memberEndpoints.getEndpoint(member);
     }
 
     /** Returns the endpoints for the {@code welcome} of a player who is connected to {@code connectedNodeId}. */
@@ -47,6 +60,43 @@ public final class EndpointSelector {
                 getReplicas(roomId),
                 roomId.hashCode(),
                 ThreadLocalRandom.current().nextInt());
+    }
+
+    /**
+     * Returns where a player who is connected to {@code connectedNodeId} should keep a standby: in another zone, or else on
+     * another machine, or else on another node. The list names the connected node only if no other is available.
+     *
+     * <p>A replica of the room's shard may be its next primary, so the players of one replica prefer the others. All other
+     * players spread over the members, because the replicas could not hold the standbys of a large room.
+     */
+    public List<String> selectStandbyEndpoints(String roomId, String connectedNodeId) {
+        Member connected = cluster.findMember(connectedNodeId);
+        List<Member> members = cluster.getAvailableMembers();
+        if (connected == null || members.isEmpty()) {
+            return List.of();
+        }
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        List<String> replicaIds = new ArrayList<>(getReplicas(roomId));
+        Collections.shuffle(replicaIds, random);
+        Stream<Member> replicas = replicaIds.stream().map(cluster::findMember).filter(Objects::nonNull);
+        List<Member> sample = new ArrayList<>(
+                members.size() <= STANDBY_SAMPLE_SIZE
+                        ? members
+                        : random.ints(STANDBY_SAMPLE_SIZE, 0, members.size())
+                                .mapToObj(members::get)
+                                .toList());
+        Collections.shuffle(sample, random);
+        List<String> urls = (replicaIds.contains(connectedNodeId)
+                        ? Stream.concat(replicas, sample.stream())
+                        : Stream.concat(sample.stream(), replicas))
+                .filter(member -> member.isAvailable() && !member.nodeId().equals(connectedNodeId))
+                .sorted(Comparator.comparing((Member member) -> member.zone().equals(connected.zone()))
+                        .thenComparing(member -> member.machine().equals(connected.machine())))
+                .map(memberEndpoints::getEndpoint)
+                .distinct()
+                .limit(STANDBY_ENDPOINT_COUNT)
+                .toList();
+        return urls.isEmpty() ? List.of(memberEndpoints.getEndpoint(connected)) : urls;
     }
 
     /** Like {@link #selectEndpoints(String, long)}, and keeps one of them from being drained during {@code lifetime}. */
@@ -124,13 +174,13 @@ public final class EndpointSelector {
         return values.get(Math.floorMod(index, values.size()));
     }
 
-    private static final class Candidates {
+    private final class Candidates {
         private final Set<String> availableUrls = new LinkedHashSet<>();
         private final Set<String> unavailableUrls = new LinkedHashSet<>();
 
         void addMember(@Nullable Member member) {
             if (member != null) {
-                (member.isAvailable() ? availableUrls : unavailableUrls).add(member.getPlayUrl());
+                (member.isAvailable() ? availableUrls : unavailableUrls).add(memberEndpoints.getEndpoint(member));
             }
         }
 

@@ -13,6 +13,7 @@ import io.fairbuzz.core.host.ListedRoom;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.protocol.host.CreatedRoom;
+import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.RoomPage;
 import io.fairbuzz.protocol.host.RoomState;
 import io.fairbuzz.protocol.host.RoomSummary;
@@ -22,6 +23,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -34,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates, lists, closes and deletes rooms. */
 final class RoomRoutes {
+    /** Assumed for the tokens that a host mints itself, which take their endpoints from the room's state. */
+    private static final Duration MINTED_TOKEN_LIFETIME = Duration.ofSeconds(HostLimits.DEFAULT_TOKEN_LIFETIME_S);
 
     private final ShardCalls shards;
     private final RoomClaims claims;
@@ -194,7 +198,9 @@ final class RoomRoutes {
                 state.questionOpen(),
                 Durations.toMillis(state.settings().minAllowanceMicros()),
                 Durations.toMillis(state.settings().maxLinkDelayMicros()),
-                endpoints.selectEndpoints(roomId, 0),
+                state.closed()
+                        ? endpoints.selectEndpoints(roomId, 0)
+                        : endpoints.selectTokenEndpoints(roomId, 0, MINTED_TOKEN_LIFETIME),
                 state.metadata().name(),
                 state.metadata().retentionSeconds() == 0
                         ? null

@@ -275,9 +275,8 @@ public final class ClusterAgent implements AutoCloseable {
     }
 
     private void movePlayers(PlayerMove move) {
-        Member receiver = cache.findMember(move.nodeId());
-        if (receiver != null && !isLeaving()) {
-            services.movePlayers(move, receiver.getPlayUrl());
+        if (!isLeaving()) {
+            services.movePlayers(move);
         }
     }
 

@@ -28,8 +28,8 @@ public interface NodeServices {
 
     LoadReport measureLoad();
 
-    /** Starts {@code move}, whose receiver has the WebSocket URL {@code endpoint}. */
-    void movePlayers(PlayerMove move, String endpoint);
+    /** Starts {@code move}, unless its receiver is no longer a member. */
+    void movePlayers(PlayerMove move);
 
     /** While {@code draining}, the gateway sends its players to other nodes between questions. */
     void setDraining(boolean draining);

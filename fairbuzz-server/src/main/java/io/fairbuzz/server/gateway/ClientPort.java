@@ -2,6 +2,7 @@ package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.server.auth.ClientSecurity;
+import io.fairbuzz.server.cluster.PlayerMove;
 import io.fairbuzz.server.shard.StreamRouter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
@@ -20,19 +21,25 @@ public final class ClientPort implements AutoCloseable {
     private final List<GatewayDriver> drivers;
     private final SocketServer server;
     private final PlayerMover mover;
+    private final NodeEndpoints endpoints;
     private final SilenceMonitor silenceMonitor;
 
     private ClientPort(
-            List<GatewayDriver> drivers, SocketServer server, PlayerMover mover, SilenceMonitor silenceMonitor) {
+            List<GatewayDriver> drivers,
+            SocketServer server,
+            PlayerMover mover,
+            NodeEndpoints endpoints,
+            SilenceMonitor silenceMonitor) {
         this.drivers = drivers;
         this.server = server;
         this.mover = mover;
+        this.endpoints = endpoints;
         this.silenceMonitor = silenceMonitor;
     }
 
     /** Starts one gateway for each event loop and binds the port. */
     public static ClientPort start(
-            ClientPortOptions options, StreamRouter router, ClientSecurity security, EndpointProvider endpoints)
+            ClientPortOptions options, StreamRouter router, ClientSecurity security, NodeEndpoints endpoints)
             throws IOException {
         List<GatewayDriver> drivers = new CopyOnWriteArrayList<>();
         SilenceMonitor silenceMonitor = router.getSilenceMonitor();
@@ -59,17 +66,26 @@ public final class ClientPort implements AutoCloseable {
         FunctionCounter.builder("fairbuzz.gateway.rebalancing.moves", mover, value -> (double) value.getMoveCount())
                 .description("Players asked to join another node to even out the load")
                 .register(options.meterRegistry());
-        return new ClientPort(drivers, server, mover, silenceMonitor);
+        return new ClientPort(drivers, server, mover, endpoints, silenceMonitor);
     }
 
     public PlayerMover getPlayerMover() {
         return mover;
     }
 
+    /** Starts {@code move}, unless its receiver is no longer a member. */
+    public void movePlayers(PlayerMove move) {
+        String endpoint = endpoints.findUrl(move.nodeId());
+        if (endpoint != null) {
+            mover.movePlayers(move.shard(), endpoint, move.playerCount(), move.toPrimary());
+        }
+    }
+
     public InetSocketAddress getLocalAddress() {
         return server.getLocalAddress();
     }
 
+    /** Counts players and spectators, but no standbys. */
     public int getPlayerConnectionCount() {
         return server.getPlayerConnectionCount();
     }
@@ -79,7 +95,7 @@ public final class ClientPort implements AutoCloseable {
         return silenceMonitor.isAcceptingJoins(GatewayEventLoop.getNowMicros());
     }
 
-    /** While {@code draining}, players are moved to other nodes, and joins are refused with close code 4002. */
+    /** While {@code draining}, players are moved to other nodes, standbys are closed, and joins are refused with close code 4002. */
     public void setDraining(boolean draining) {
         drivers.forEach(driver -> driver.setDraining(draining));
     }

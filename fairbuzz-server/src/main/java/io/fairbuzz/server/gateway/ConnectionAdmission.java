@@ -1,7 +1,6 @@
 package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.core.timing.PendingHandshakes;
-import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.Counter;
@@ -16,12 +15,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts and limits the connections of a client port. Players and spectators may use 95% of them, and 97% together with
- * hosts. At either limit, a player replaces the newest spectator. Without one, the player may use a reserve up to 98%,
- * in which the primary admits only those who have a seat.
+ * Counts and limits the connections of a client port. Joined connections may use 95% of them, and 97% together with
+ * hosts. At either limit, a join replaces the newest connection of the lowest {@link ConnectionRole} below its own. Without
+ * one, a player may use a reserve up to 98%, in which the primary admits only those who have a seat.
  *
- * <p>Any other connection is evictable: above 99%, each new connection closes the oldest such one. So a full node still
- * serves health checks and hosts, and can tell further players to try their next endpoint. Thread-safe.
+ * <p>Any other connection is evictable: above 99%, each new connection closes a standby, or else the oldest evictable one. So a
+ * full node still serves health checks and hosts, and can tell further players to try their next endpoint. Thread-safe.
  */
 final class ConnectionAdmission {
     static final String LIMIT_CLOSE_REASON = "connection limit reached";
@@ -46,6 +45,7 @@ final class ConnectionAdmission {
     // The protected connections, which excludes those that are closing. Guarded by this.
     private final Set<PlayerChannel> players = new HashSet<>();
     private final SequencedSet<PlayerChannel> spectators = new LinkedHashSet<>();
+    private final SequencedSet<PlayerChannel> standbys = new LinkedHashSet<>();
     private final Set<Channel> hosts = new HashSet<>();
 
     /** How many more connections may join outside the reserve; negative while the reserve is in use. */
@@ -73,7 +73,10 @@ final class ConnectionAdmission {
                 .description("Open connections of the client port")
                 .register(meterRegistry);
         Gauge.builder("fairbuzz.gateway.player.connections", playerCount::get)
-                .description("Connections that have joined with a valid token")
+                .description("Connections that have joined with a valid token, except standbys")
+                .register(meterRegistry);
+        Gauge.builder("fairbuzz.gateway.standby.connections", this::getStandbyCount)
+                .description("Standby connections of players")
                 .register(meterRegistry);
         Gauge.builder("fairbuzz.gateway.player.connections.limit", () -> maxPlayerCount)
                 .description("Maximum count of player connections")
@@ -87,7 +90,6 @@ final class ConnectionAdmission {
         Channel evicted = count > evictionThreshold ? pollEvictable() : null;
         if (evicted != null) {
             evictions.increment();
-            recordRefusal(); // It may be a player's handshake.
             evicted.close();
         }
         if (count > maxConnectionCount) {
@@ -133,36 +135,42 @@ final class ConnectionAdmission {
 
     /**
      * Returns whether {@code joining}, which has shown a valid token, is within the limits, and if so protects it until
-     * {@link #releasePlayer}. A spectator's refusal is no overload, because it keeps no player from joining.
+     * {@link #releasePlayer}. The refusal of a spectator or a standby is no overload, because it keeps no player from joining.
      */
-    synchronized boolean tryAdmitPlayer(PlayerChannel joining, boolean spectator) {
-        if (!spectator && !checkPlayerCapacity()) {
+    synchronized boolean tryAdmitPlayer(PlayerChannel joining, ConnectionRole role) {
+        if (role == ConnectionRole.PLAYER && !checkPlayerCapacity()) {
             return false;
         }
         handshakes.recordCompletion(joining.channel);
         hosts.remove(joining.channel); // A proxy may reuse a host's connection.
         updateOccupancy();
-        if (freeSlotCount <= 0 && spectator) {
+        if (freeSlotCount <= 0 && !makeRoom(role)) {
             rejections.increment();
             return false;
         }
-        if (freeSlotCount <= 0 && !spectators.isEmpty()) {
-            PlayerChannel replaced = spectators.removeLast();
-            evictions.increment();
-            replaced.loop.executeUnlessStopped(() -> replaced.close(CloseCodes.TRY_NEXT_ENDPOINT, LIMIT_CLOSE_REASON));
-        }
-        (spectator ? spectators : players).add(joining);
         evictableChannels.remove(joining.channel);
+        if (role == ConnectionRole.STANDBY) {
+            standbys.add(joining);
+        } else {
+            addPlayer(joining, role == ConnectionRole.SPECTATOR ? spectators : players);
+        }
         updateOccupancy();
-        playerCount.incrementAndGet();
-        joining.channel.closeFuture().addListener(_ -> playerCount.decrementAndGet());
         return true;
+    }
+
+    /** Does nothing if {@code promoted} has been evicted. */
+    synchronized void promoteStandby(PlayerChannel promoted) {
+        if (standbys.remove(promoted)) {
+            addPlayer(promoted, players);
+            updateOccupancy();
+        }
     }
 
     /** Makes {@code closing} evictable, so that a client which delays the close holds no slot. Call on its event loop. */
     synchronized void releasePlayer(PlayerChannel closing) {
         players.remove(closing);
         spectators.remove(closing);
+        standbys.remove(closing);
         hosts.remove(closing.channel);
         updateOccupancy();
         if (closing.channel.isOpen()) {
@@ -196,15 +204,46 @@ final class ConnectionAdmission {
                 .increment();
     }
 
+    /** Returns whether a connection of {@code role} may join a node without a free slot. */
+    private boolean makeRoom(ConnectionRole role) {
+        if (role != ConnectionRole.STANDBY && !standbys.isEmpty()) {
+            evictConnection(standbys.removeLast(), ConnectionRole.STANDBY);
+            return true;
+        }
+        if (role == ConnectionRole.PLAYER && !spectators.isEmpty()) {
+            evictConnection(spectators.removeLast(), ConnectionRole.SPECTATOR);
+        }
+        return role == ConnectionRole.PLAYER;
+    }
+
+    private void evictConnection(PlayerChannel evicted, ConnectionRole role) {
+        evictions.increment();
+        evicted.loop.executeUnlessStopped(() -> evicted.closeForLimit(role));
+    }
+
+    private void addPlayer(PlayerChannel joining, Set<PlayerChannel> group) {
+        group.add(joining);
+        playerCount.incrementAndGet();
+        joining.channel.closeFuture().addListener(_ -> playerCount.decrementAndGet());
+    }
+
+    private synchronized int getStandbyCount() {
+        return standbys.size();
+    }
+
+    private int getJoinedCount() {
+        return players.size() + spectators.size() + standbys.size();
+    }
+
     private int getProtectedCount() {
-        return players.size() + spectators.size() + hosts.size();
+        return getJoinedCount() + hosts.size();
     }
 
     private void updateOccupancy() {
-        freeSlotCount =
-                Math.min(maxPlayerCount - players.size() - spectators.size(), maxProtectedCount - getProtectedCount());
-        fullOfPlayers = freeSlotCount <= 0 && spectators.isEmpty();
-        reserveExhausted = getProtectedCount() >= maxProtectedCountWithReserve && spectators.isEmpty();
+        freeSlotCount = Math.min(maxPlayerCount - getJoinedCount(), maxProtectedCount - getProtectedCount());
+        boolean hasOnlyPlayers = spectators.isEmpty() && standbys.isEmpty();
+        fullOfPlayers = freeSlotCount <= 0 && hasOnlyPlayers;
+        reserveExhausted = getProtectedCount() >= maxProtectedCountWithReserve && hasOnlyPlayers;
     }
 
     private synchronized void removeHost(Channel channel) {
@@ -222,7 +261,16 @@ final class ConnectionAdmission {
     }
 
     private synchronized @Nullable Channel pollEvictable() {
-        return evictableChannels.isEmpty() ? null : evictableChannels.removeFirst();
+        if (!standbys.isEmpty()) {
+            Channel standby = standbys.removeLast().channel;
+            updateOccupancy();
+            return standby;
+        }
+        if (evictableChannels.isEmpty()) {
+            return null;
+        }
+        recordRefusal(); // It may be a player's handshake.
+        return evictableChannels.removeFirst();
     }
 
     private synchronized void removeEvictable(Channel channel) {

@@ -101,12 +101,12 @@ final class MovableRooms {
         this.mover = mover;
     }
 
-    /** Adds a connection at its first welcome. */
-    Room addConnection(Connection connection) {
+    /** Adds a connection at its first welcome as a main connection. Unless it is {@code movable}, it is only counted. */
+    Room addConnection(Connection connection, boolean movable) {
         Room room = rooms.computeIfAbsent(connection.getIdentity().roomId(), Room::new);
         room.peakConnectionCount = Math.max(room.peakConnectionCount, ++room.connectionCount);
         mover.addConnectionCount(room.shard, 1);
-        if (mover.isMovable(connection.getIdentity())) {
+        if (movable && mover.isMovable(connection.getIdentity())) {
             room.movableConnections.add(connection);
             mover.addMovableCount(room.shard, 1);
         }

@@ -29,6 +29,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,9 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
 
     /** What a request target in absolute form (RFC 9112, section 3.2.2) has in place of the first slash of its origin form. */
     private static final Pattern ABSOLUTE_FORM_PREFIX = Pattern.compile("^(?i:https?)://[^/?#]+/?");
+
+    private static final Pattern NODE_PARAMETER =
+            Pattern.compile("[?&]" + PlayerProtocol.NODE_PARAMETER + "=([^&]{1,63})");
 
     private static final String HANDSHAKE_PROBLEM = """
             {"type":"about:blank","title":"Bad Request","status":400,"code":"invalid_handshake",\
@@ -132,9 +136,15 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
         if (pipeline.get(AnonymousInputMeter.class) != null) {
             pipeline.remove(AnonymousInputMeter.class);
         }
-        PlayerChannel player = new PlayerChannel(handshakeWrite, handshakeTimeout, admission);
+        PlayerChannel player =
+                new PlayerChannel(handshakeWrite, handshakeTimeout, admission, findRequestedNodeId(request.uri()));
         pipeline.replace(this, "player", player);
         player.closeIfPortIsFull();
+    }
+
+    private static @Nullable String findRequestedNodeId(String uri) {
+        Matcher matcher = NODE_PARAMETER.matcher(uri);
+        return matcher.find() ? matcher.group(1) : null;
     }
 
     /** Returns the write of the response, or null if {@code request} is not a valid handshake. */

@@ -10,7 +10,7 @@ import io.fairbuzz.server.cluster.StaticCluster;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.gateway.ClientPort;
 import io.fairbuzz.server.gateway.ClientPortOptions;
-import io.fairbuzz.server.gateway.EndpointProvider;
+import io.fairbuzz.server.gateway.NodeEndpoints;
 import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
 import io.fairbuzz.server.replication.ReplicationService;
@@ -118,7 +118,7 @@ final class ScratchCluster implements AutoCloseable {
                 new ClientPortOptions(anyPort, 1, 1000, null, hostApi::configurePipeline, meters),
                 router,
                 security,
-                _ -> new EndpointProvider.Endpoints(List.of(), null)));
+                new NodeEndpoints(map, nodeId, true)));
         String host = ADDRESS.getHostAddress();
         cluster.putMember(new Member(
                 nodeId,

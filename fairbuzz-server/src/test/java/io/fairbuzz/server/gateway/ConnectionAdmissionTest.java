@@ -6,6 +6,8 @@ import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +36,54 @@ class ConnectionAdmissionTest extends SocketServerFixture {
         assertThat(loop.getAdmission().isFullOfPlayers()).isFalse();
         assertThat(loop.getAdmission().isReserveInUse()).isFalse();
         assertRefused(SPECTATOR_JOIN);
+    }
+
+    @Test
+    void fullPortDropsStandbysBeforeSpectators() throws Exception {
+        RawWebSocket olderStandby = completeJoins(STANDBY_JOIN, 1);
+        RawWebSocket newerStandby = completeJoins(STANDBY_JOIN, 1);
+        completeJoins(SPECTATOR_JOIN, 93);
+        assertThat(server.getPlayerConnectionCount()).isEqualTo(93);
+        assertThat(getStandbyCount()).isEqualTo(2);
+        assertRefused(STANDBY_JOIN);
+
+        joinPlayer();
+        assertThat(newerStandby.readCloseCode()).isEqualTo(CloseCodes.TRY_NEXT_ENDPOINT);
+        RawWebSocket newestSpectator = completeJoin(SPECTATOR_JOIN);
+        assertThat(olderStandby.readCloseCode()).isEqualTo(CloseCodes.TRY_NEXT_ENDPOINT);
+        joinPlayer();
+
+        assertThat(newestSpectator.readCloseCode()).isEqualTo(CloseCodes.TRY_NEXT_ENDPOINT);
+        assertThat(getStandbyCount()).isZero();
+    }
+
+    @Test
+    void promotedStandbyKeepsItsSlotAndCountsAsAPlayer() throws Exception {
+        completeJoin(STANDBY_JOIN);
+        PlayerChannel promoted = channels.take();
+        loop.submit(promoted::recordPromotion).get();
+
+        completeJoins(JOIN, 97);
+
+        assertRefused(JOIN);
+        assertThat(server.getPlayerConnectionCount()).isEqualTo(98);
+        assertThat(getStandbyCount()).isZero();
+    }
+
+    @Test
+    void handshakesReplaceStandbysWithoutAnOverload() throws Exception {
+        completeJoins(STANDBY_JOIN, 95);
+        List<RawWebSocket> returningPlayers = new ArrayList<>();
+        for (int index = 0; index < 50; index++) {
+            returningPlayers.add(connectClient().upgradeConnection());
+        }
+
+        for (RawWebSocket player : returningPlayers) {
+            player.sendMessage(JOIN);
+            assertThat(player.readMessage()).isEqualTo(WELCOME);
+        }
+        assertThat(loop.getAdmission().isRefusingSeatedPlayers(GatewayEventLoop.getNowMicros()))
+                .isFalse();
     }
 
     @Test
@@ -94,6 +144,10 @@ class ConnectionAdmissionTest extends SocketServerFixture {
             assertThat(connectClient().sendRequest("/healthz", "")).startsWith("HTTP/1.1 204");
         }
         assertThat(clients.getFirst().sendRequest("/v1/feeds", "")).startsWith("HTTP/1.1 204");
+    }
+
+    private double getStandbyCount() {
+        return meters.get("fairbuzz.gateway.standby.connections").gauge().value();
     }
 
     private boolean isOverloaded() throws Exception {

@@ -27,7 +27,7 @@ class MovableRoomsTest {
 
         Player(String playerRoomId, int index) {
             identity = new PlayerIdentity(playerRoomId, "p" + index, false);
-            room = rooms.addConnection(this);
+            room = rooms.addConnection(this, true);
         }
 
         @Override

@@ -35,6 +35,8 @@ abstract class SocketServerFixture {
     static final ClientMessage JOIN = new ClientMessage.Join("token", "session");
     static final ClientMessage SPECTATOR_JOIN = new ClientMessage.Join("spectator-token", "session");
 
+    static final ClientMessage STANDBY_JOIN = new ClientMessage.Join("token", "session").toStandby("n1");
+
     record Arrival(ClientMessage message, long earliestMicros, long latestMicros, int joinedCount) {}
 
     final boolean useEpoll;
@@ -130,7 +132,8 @@ abstract class SocketServerFixture {
     private final class RecordingService implements PlayerService, PlayerListener {
         @Override
         public PlayerListener acceptJoin(PlayerChannel channel, ClientMessage.Join join) {
-            if (!channel.tryAdmitJoin(join.equals(SPECTATOR_JOIN))) {
+            ConnectionRole mainRole = join.equals(SPECTATOR_JOIN) ? ConnectionRole.SPECTATOR : ConnectionRole.PLAYER;
+            if (!channel.tryAdmitJoin(join.isStandby() ? ConnectionRole.STANDBY : mainRole)) {
                 return null;
             }
             channels.add(channel);
