@@ -133,6 +133,10 @@ public final class Archive {
         return new WriteOutcomeStore(store);
     }
 
+    public WithheldRulingStore getWithheldRulings() {
+        return new WithheldRulingStore(store);
+    }
+
     public RosterStore getRoster() {
         return roster;
     }

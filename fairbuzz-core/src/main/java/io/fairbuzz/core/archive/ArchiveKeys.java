@@ -27,12 +27,14 @@ final class ArchiveKeys {
     private static final byte LATE_WINNER = 30;
     private static final byte PLAYER_ERASURE = 31;
     private static final byte MEDIA = 40;
+    private static final byte ERASED_LATE_REACTION = 55;
 
     /** Exported last, so that a backup which lacks part of a room because of its deletion has the tombstone. */
     private static final byte TOMBSTONE = 125;
 
     private static final byte PENDING_ERASURE = 126;
     private static final byte LIVE_STATE = 127;
+    private static final byte WITHHELD_RULING = (byte) 165;
     private static final byte RESTORE_PROGRESS = (byte) 200;
     private static final byte ROSTER_MIGRATION = (byte) 201;
     private static final byte PENDING_COMPACTION = (byte) 202;
@@ -57,11 +59,12 @@ final class ArchiveKeys {
             PLAYER,
             LATE_WINNER,
             MEDIA,
+            ERASED_LATE_REACTION,
             EVICTION);
 
     /** The prefixes whose room ID is followed by a question number. */
     private static final List<Byte> QUESTION_DATA =
-            List.of(HEADER, LATE_ANSWER, RESULTS, INDEX, QUESTION_BODY, JUDGEMENT, LATE_WINNER);
+            List.of(HEADER, LATE_ANSWER, RESULTS, INDEX, QUESTION_BODY, JUDGEMENT, LATE_WINNER, ERASED_LATE_REACTION);
 
     static final KeyRange ROOMS = KeyRange.ofPrefix(ROOM);
     static final KeyRange RULING_HEADERS = KeyRange.ofPrefix(HEADER);
@@ -79,12 +82,17 @@ final class ArchiveKeys {
     static final KeyRange PENDING_ERASURES = KeyRange.ofPrefix(PENDING_ERASURE);
     static final KeyRange PLAYER_ERASURES = KeyRange.ofPrefix(PLAYER_ERASURE);
     static final KeyRange PENDING_COMPACTIONS = KeyRange.ofPrefix(PENDING_COMPACTION);
+    static final KeyRange WITHHELD_RULINGS = KeyRange.ofPrefix(WITHHELD_RULING);
     static final KeyRange EXPORTED = new KeyRange(new byte[] {ROOM}, new byte[] {PENDING_ERASURE});
 
     private ArchiveKeys() {}
 
     static byte[] createRoomKey(String roomId) {
         return startRoomKey(ROOM, roomId).toByteArray();
+    }
+
+    static byte[] createWithheldRulingKey(String roomId) {
+        return startRoomKey(WITHHELD_RULING, roomId).toByteArray();
     }
 
     static byte[] createMediaKey(String roomId) {
@@ -166,6 +174,10 @@ final class ArchiveKeys {
         return startQuestionKey(LATE_WINNER, roomId, question)
                 .writeByte(sequence)
                 .toByteArray();
+    }
+
+    static byte[] createErasedLateReactionKey(String roomId, int question) {
+        return startQuestionKey(ERASED_LATE_REACTION, roomId, question).toByteArray();
     }
 
     static KeyRange createLateWinnerRange(String roomId, int question) {

@@ -1,6 +1,8 @@
 package io.fairbuzz.core.archive;
 
+import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.MalformedDataException;
+import io.fairbuzz.core.model.QuestionSettings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +31,22 @@ final class BackupTransfer {
     }
 
     List<StoredValue> exportPage(byte[] afterKey) {
-        return readValues(ArchiveKeys.EXPORTED.startAfter(afterKey), MAX_PAGE_BYTES, value -> value);
+        return readValues(ArchiveKeys.EXPORTED.startAfter(afterKey), MAX_PAGE_BYTES, this::hideOpenQuestion);
+    }
+
+    /** A read-only key can take a backup, and a restored shard never serves the body of a question without a ruling. */
+    private StoredValue hideOpenQuestion(StoredValue value) {
+        byte[] key = value.key();
+        if (!ArchiveKeys.QUESTION_BODIES.contains(key)
+                || store.get(ArchiveKeys.createHeaderKey(ArchiveKeys.parseRoomId(key), ArchiveKeys.parseQuestion(key)))
+                        != null) {
+            return value;
+        }
+        return new StoredValue(
+                key,
+                QuestionSettings.read(new BinaryReader(value.value()))
+                        .withoutCorrectChoices()
+                        .encode());
     }
 
     /** Returns the first values of {@code range}, as {@code convert} returns them. It returns null to omit one. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the read requests from committed state. A reply is current only if the caller has first confirmed the commit index with a quorum. */
@@ -52,6 +53,7 @@ public final class HostQueries {
                     HostRequest.ReserveTokens _,
                     HostRequest.ClaimRoomId _,
                     HostRequest.OpenQuestions _,
+                    HostRequest.PrepareOpenings _,
                     HostRequest.AnnounceMedia _,
                     HostRequest.GetMedia _,
                     HostRequest.Judge _,
@@ -78,6 +80,7 @@ public final class HostQueries {
                     HostRequest.CreateCheckpoint _,
                     HostRequest.ExportCheckpoint _,
                     HostRequest.GetRestoreState _,
+                    HostRequest.GetWithheldRulings _,
                     HostRequest.FindRoomClaim _,
                     HostRequest.ExportValues _ -> false;
         };
@@ -91,6 +94,18 @@ public final class HostQueries {
         }
         return new HostReply.RulingPage(
                 header.summary(), archive.readRanking(header, request.offset(), request.limit()));
+    }
+
+    /** For the shard's thread. */
+    public static HostReply.WithheldRulings listWithheldRulings(
+            ShardState state, HostRequest.GetWithheldRulings request) {
+        Stream<QuestionId> candidates = request.question() != null
+                ? Stream.of(request.question())
+                : state.getWithheldRulings().getQuestionsByRoom().entrySet().stream()
+                        .map(entry -> new QuestionId(entry.getKey(), entry.getValue()));
+        return new HostReply.WithheldRulings(candidates
+                .filter(id -> state.findWithheldRuling(id.roomId()) == id.question())
+                .toList());
     }
 
     /** Answers a query on the shard's thread alone. */
@@ -112,6 +127,7 @@ public final class HostQueries {
             case HostRequest.ListQuestions list ->
                 withRoom(list.roomId(), room -> lists.listQuestions(room, list.afterQuestion(), list.limit()));
             case HostRequest.ListAnswers list -> withRoom(list.roomId(), room -> listAnswers(room, list));
+            case HostRequest.GetWithheldRulings read -> new QueryStep.Done(listWithheldRulings(state, read));
             case HostRequest.GetRestoreState _ -> new QueryStep.Done(HostReply.RestoreState.load(archive.getRestore()));
             case HostRequest.FindRoomClaim find ->
                 new QueryStep.Done(new HostReply.FoundClaim(archive.getRooms().findClaim(find.keyHash())));

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface HostReply extends Encodable {
     /** Returns whether a long poll goes on after this reply. */
     default boolean isWaitingForRuling() {
-        return this instanceof Pending || (this instanceof FeedPage page && !page.advanced());
+        return this instanceof Pending
+                || (this instanceof FeedPage page && !page.advanced())
+                || (this instanceof WithheldRulings withheld
+                        && !withheld.questions().isEmpty());
     }
 
     enum Reason {
@@ -304,6 +307,22 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
+    /** When the primary's clock {@code clockId} showed {@code reading}, none of the rooms could reveal within {@code secretMicros}. */
+    record OpeningsPrepared(long clockId, long reading, long secretMicros) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(150).writeNumber(clockId).writeNumber(reading).writeNumber(secretMicros);
+        }
+    }
+
+    /** The questions that are ruled but not released. As the reply to a command, it says that the command had no effect because of them. */
+    record WithheldRulings(List<QuestionId> questions) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(151).writeList(questions);
+        }
+    }
+
     static HostReply read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Created(reader.readBoolean());
@@ -347,6 +366,8 @@ public sealed interface HostReply extends Encodable {
             case 52 -> new FoundClaim(reader.readOptional(RoomClaim::read));
             case 53 -> new CursorNotInBackup(reader.readLong());
             case 70 -> new Media(MediaAnnouncement.read(reader), new MediaProgress(reader.readInt(), reader.readInt()));
+            case 150 -> new OpeningsPrepared(reader.readLong(), reader.readLong(), reader.readLong());
+            case 151 -> new WithheldRulings(reader.readList(QuestionId::read));
             default -> throw reader.createTagError(HostReply.class);
         };
     }

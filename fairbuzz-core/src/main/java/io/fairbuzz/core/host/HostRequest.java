@@ -40,6 +40,7 @@ public sealed interface HostRequest extends Encodable {
         return switch (this) {
             case GetRuling ruling ->
                 new GetRuling(ruling.roomId(), ruling.question(), ruling.offset(), ruling.limit(), millis);
+            case GetWithheldRulings withheld -> new GetWithheldRulings(withheld.question(), millis);
             case GetFeed feed -> new GetFeed(feed.after(), feed.limit(), millis, feed.rulingsOnly());
             default -> this;
         };
@@ -151,9 +152,22 @@ public sealed interface HostRequest extends Encodable {
      * Answered with {@link HostReply.Replies}, as for one {@link OpenQuestion} each.
      *
      * @param allowlists by room ID, the allowlists that replace that of {@code settings}
+     * @param reveal null if the rulings are not to be withheld
      */
-    record OpenQuestions(List<QuestionId> questions, QuestionSettings settings, Map<String, Allowlist> allowlists)
+    record OpenQuestions(
+            List<QuestionId> questions,
+            QuestionSettings settings,
+            Map<String, Allowlist> allowlists,
+            @Nullable RevealTime reveal)
             implements HostRequest {
+        public OpenQuestions(List<QuestionId> questions, QuestionSettings settings, Map<String, Allowlist> allowlists) {
+            this(questions, settings, allowlists, null);
+        }
+
+        public OpenQuestions withReveal(RevealTime time) {
+            return new OpenQuestions(questions, settings, allowlists, time);
+        }
+
         public List<OpenQuestion> listOpenings() {
             return questions.stream()
                     .map(id -> {
@@ -168,6 +182,9 @@ public sealed interface HostRequest extends Encodable {
 
         @Override
         public int getProtocolVersion() {
+            if (reveal != null) {
+                return NodeProtocol.VERSION_5;
+            }
             return allowlists.isEmpty() ? settings.getProtocolVersion() : NodeProtocol.VERSION_3;
         }
 
@@ -185,12 +202,41 @@ public sealed interface HostRequest extends Encodable {
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(allowlists.isEmpty() ? 11 : 60)
+            writer.writeByte(reveal != null ? 152 : allowlists.isEmpty() ? 11 : 60)
                     .writeList(questions)
                     .writeValue(settings);
-            if (!allowlists.isEmpty()) {
+            if (reveal != null || !allowlists.isEmpty()) {
                 questions.forEach(id -> writer.writeOptional(allowlists.get(id.roomId())));
             }
+            if (reveal != null) {
+                writer.writeValue(reveal);
+            }
+        }
+    }
+
+    /** Precedes {@link OpenQuestions} with a reveal time. Answered with {@link HostReply.OpeningsPrepared}. */
+    record PrepareOpenings(List<QuestionId> questions, QuestionSettings settings) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(150).writeList(questions).writeValue(settings);
+        }
+    }
+
+    /** Answered with {@link HostReply.WithheldRulings}: all of the shard's, or else at most {@code question}, whose release it awaits. */
+    record GetWithheldRulings(@Nullable QuestionId question, int waitMillis) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(151).writeOptional(question).writeNumber(waitMillis);
         }
     }
 
@@ -470,6 +516,9 @@ public sealed interface HostRequest extends Encodable {
             case 70 ->
                 new AnnounceMedia(reader.readList(BinaryReader::readString), reader.readList(BinaryReader::readString));
             case 71 -> new GetMedia(reader.readString());
+            case 150 -> new PrepareOpenings(reader.readList(QuestionId::read), QuestionSettings.read(reader));
+            case 151 -> new GetWithheldRulings(reader.readOptional(QuestionId::read), reader.readInt());
+            case 152 -> OpenQuestions.read(reader, true).withReveal(RevealTime.read(reader));
             default -> throw reader.createTagError(HostRequest.class);
         };
     }

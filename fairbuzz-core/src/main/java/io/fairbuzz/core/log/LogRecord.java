@@ -106,7 +106,7 @@ public sealed interface LogRecord extends Encodable {
     record BindAnswer(String roomId, int question, String playerId, JudgedAnswer judged) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return judged.evidence().getProtocolVersion();
+            return judged.getProtocolVersion();
         }
 
         @Override
@@ -152,10 +152,7 @@ public sealed interface LogRecord extends Encodable {
             implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            if (format == Ranking.INCOMPLETE_FORMAT) {
-                return NodeProtocol.VERSION_4;
-            }
-            return evidence.hasCollectionLimit() ? NodeProtocol.VERSION_3 : NodeProtocol.VERSION_2;
+            return evidence.getProtocolVersion();
         }
 
         static Ruling read(BinaryReader reader, int format) {
@@ -183,6 +180,19 @@ public sealed interface LogRecord extends Encodable {
                     .writeNumber(cutoffMicros)
                     .writeString(digest)
                     .writeValue(evidence);
+        }
+    }
+
+    /** Ends the withholding of {@code question}, whether or not it has a ruling; see {@link WithheldRulings}. */
+    record ReleaseRuling(String roomId, int question) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(150).writeString(roomId).writeNumber(question);
         }
     }
 
@@ -428,17 +438,29 @@ public sealed interface LogRecord extends Encodable {
 
     /**
      * Erases the player from a bounded number of questions. Takes effect if another step can follow at once. With
-     * {@code keepsReactionTimes}, an incomplete ruling keeps the anonymous reaction time that a late answer must beat.
+     * {@code keepsReactionTimes}, an incomplete ruling keeps the anonymous reaction time that a late answer must beat. With
+     * {@code keepsLateReactions}, which implies that, so does a late answer that may yet beat a disqualified winner's successor.
      */
-    record ContinuePlayerErasure(String roomId, String playerId, boolean keepsReactionTimes) implements LogRecord {
+    record ContinuePlayerErasure(String roomId, String playerId, boolean keepsReactionTimes, boolean keepsLateReactions)
+            implements LogRecord {
+        public ContinuePlayerErasure(String roomId, String playerId, boolean keepsReactionTimes) {
+            this(roomId, playerId, keepsReactionTimes, false);
+        }
+
         @Override
         public int getProtocolVersion() {
+            if (keepsLateReactions) {
+                return NodeProtocol.VERSION_5;
+            }
+
             return keepsReactionTimes ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_3;
         }
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(keepsReactionTimes ? 63 : 61).writeString(roomId).writeString(playerId);
+            writer.writeByte(keepsLateReactions ? 151 : keepsReactionTimes ? 63 : 61)
+                    .writeString(roomId)
+                    .writeString(playerId);
         }
     }
 
@@ -558,6 +580,8 @@ public sealed interface LogRecord extends Encodable {
             case 72 -> new RefuseWrite(reader.readHex(), reader.readString());
             case 110 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean(), 0);
             case 111 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean(), reader.readLong());
+            case 150 -> new ReleaseRuling(reader.readString(), reader.readInt());
+            case 151 -> new ContinuePlayerErasure(reader.readString(), reader.readString(), true, true);
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

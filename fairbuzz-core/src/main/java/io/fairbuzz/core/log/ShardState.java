@@ -35,6 +35,7 @@ public final class ShardState {
     private final RoomLifecycle lifecycle;
     private final Judgements judgements;
     private final PlayerErasures erasures;
+    private final WithheldRulings withheldRulings;
     private final RoomChanges roomChanges = new RoomChanges();
 
     /** The rooms with a seat or an open question. All others exist only in the archive. */
@@ -54,6 +55,7 @@ public final class ShardState {
         this.lifecycle = new RoomLifecycle(archive.getRooms(), feed);
         this.judgements = new Judgements(archive, feed, lifecycle);
         this.erasures = new PlayerErasures(archive);
+        this.withheldRulings = new WithheldRulings(archive.getWithheldRulings());
         BinaryReader reader = archive.findLiveState();
         if (reader != null) {
             int formatVersion = Archive.readFormatVersion("the shard's store", reader);
@@ -118,6 +120,8 @@ public final class ShardState {
                 yield question != null && question.setPromptWithheld(mark.playerId(), mark.withheld());
             }
             case LogRecord.Ruling ruling -> updateRoom(ruling.roomId(), room -> closeQuestion(room, ruling, ranker));
+            case LogRecord.ReleaseRuling release ->
+                withheldRulings.releaseQuestion(release.roomId(), release.question());
             case LogRecord.ConfirmLeadership _ -> false;
             case LogRecord.MarkClock _ -> true;
             case LogRecord.MarkServedTime mark -> findOpenQuestion(mark.roomId(), mark.question()) != null;
@@ -159,7 +163,8 @@ public final class ShardState {
                 updateRoom(judge.roomId(), room -> !room.isClosed() && judgements.addJudgement(room, judge));
             case LogRecord.AnnounceMedia media -> updateRoom(media.roomId(), room -> announceMedia(room, media.urls()));
             case LogRecord.CloseRoom close ->
-                updateRoom(close.roomId(), room -> lifecycle.closeRoom(room, close.appendsToFeed()));
+                updateRoom(
+                        close.roomId(), room -> !isWithheld(room) && lifecycle.closeRoom(room, close.appendsToFeed()));
             case LogRecord.DeleteRoom delete -> deleteRoom(delete);
             case LogRecord.StartPlayerErasure start ->
                 erasures.startErasure(findRoom(start.roomId()), start.playerId());
@@ -204,6 +209,16 @@ public final class ShardState {
             question = Math.min(question, archive.findDeparture(room.getId(), playerId));
         }
         return question;
+    }
+
+    public WithheldRulings getWithheldRulings() {
+        return withheldRulings;
+    }
+
+    /** Returns the number of the room's question that is ruled but not released, or 0. */
+    public int findWithheldRuling(String roomId) {
+        int question = withheldRulings.findQuestion(roomId);
+        return question > 0 && findOpenQuestion(roomId, question) == null ? question : 0;
     }
 
     public Collection<Room> getLiveRooms() {
@@ -404,12 +419,22 @@ public final class ShardState {
     }
 
     private boolean openQuestion(Room room, LogRecord.OpenQuestion open) {
-        if (!isPlayable(room) || room.openQuestion != null || open.question() != room.getLastRuled() + 1) {
+        if (!isPlayable(room)
+                || room.openQuestion != null
+                || isWithheld(room)
+                || open.question() != room.getLastRuled() + 1) {
             return false;
         }
         room.openQuestion = Question.open(open.question(), open.settings(), room.seats);
         archive.putQuestionBody(room.getId(), open.question(), open.settings());
+        if (open.settings().withholding() != null) {
+            withheldRulings.addQuestion(room.getId(), open.question());
+        }
         return true;
+    }
+
+    private boolean isWithheld(Room room) {
+        return withheldRulings.findQuestion(room.getId()) > 0;
     }
 
     private boolean bindAnswer(LogRecord.BindAnswer answer) {

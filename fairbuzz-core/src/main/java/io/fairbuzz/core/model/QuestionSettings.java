@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowedPlayers the only players who may answer, unless they are in {@code excludedPlayers}. Null allows every player, and
  *     an empty list none
  * @param bodyHash lowercase hex hash of the canonical request body; equal hashes identify a retry
+ * @param withholding null if the ruling is published at its commit
  */
 public record QuestionSettings(
         String promptJson,
@@ -22,8 +23,30 @@ public record QuestionSettings(
         @Nullable CloseAfter closeAfter,
         List<String> excludedPlayers,
         @Nullable List<String> allowedPlayers,
-        String bodyHash)
+        String bodyHash,
+        @Nullable Withholding withholding)
         implements Encodable {
+    /** Creates settings whose ruling is published at once. */
+    public QuestionSettings(
+            String promptJson,
+            long answerWindowMicros,
+            long minReactionMicros,
+            @Nullable List<String> correctChoices,
+            @Nullable CloseAfter closeAfter,
+            List<String> excludedPlayers,
+            @Nullable List<String> allowedPlayers,
+            String bodyHash) {
+        this(
+                promptJson,
+                answerWindowMicros,
+                minReactionMicros,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                bodyHash,
+                null);
+    }
 
     /** Creates settings without an allowlist. */
     public QuestionSettings(
@@ -66,7 +89,34 @@ public record QuestionSettings(
                 closeAfter,
                 excluded,
                 allowed,
-                newBodyHash);
+                newBodyHash,
+                withholding);
+    }
+
+    public QuestionSettings withWithholding(Withholding added) {
+        return new QuestionSettings(
+                promptJson,
+                answerWindowMicros,
+                minReactionMicros,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                bodyHash,
+                added);
+    }
+
+    /** Also omits the hash, against which each possible choice could be tested. */
+    public QuestionSettings withoutCorrectChoices() {
+        return new QuestionSettings(
+                promptJson,
+                answerWindowMicros,
+                minReactionMicros,
+                null,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                "");
     }
 
     public QuestionSettings withAllowlist(Allowlist allowlist) {
@@ -84,6 +134,10 @@ public record QuestionSettings(
 
     /** Returns the protocol version that a reader of these settings needs. */
     public int getProtocolVersion() {
+        if (withholding != null) {
+            return NodeProtocol.VERSION_5;
+        }
+
         return allowedPlayers == null ? NodeProtocol.VERSION_2 : NodeProtocol.VERSION_3;
     }
 
@@ -95,6 +149,8 @@ public record QuestionSettings(
     }
 
     public static QuestionSettings read(BinaryReader reader) {
+        Withholding withholding = reader.skipExtensionMarker() ? Withholding.read(reader) : null;
+
         return new QuestionSettings(
                 reader.readString(),
                 reader.readLong(),
@@ -103,11 +159,15 @@ public record QuestionSettings(
                 reader.readOptional(CloseAfter::read),
                 reader.readList(BinaryReader::readString),
                 reader.skipExtensionMarker() ? reader.readList(BinaryReader::readString) : null,
-                reader.readHex());
+                reader.readHex(),
+                withholding);
     }
 
     @Override
     public void write(BinaryWriter writer) {
+        if (withholding != null) {
+            writer.writeExtensionMarker().writeValue(withholding);
+        }
         List<String> choices = correctChoices;
         writer.writeString(promptJson)
                 .writeNumber(answerWindowMicros)

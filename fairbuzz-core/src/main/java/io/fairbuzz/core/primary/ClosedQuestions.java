@@ -4,25 +4,21 @@ import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.log.LateWinners;
 import io.fairbuzz.core.log.LogRecord;
-import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
-import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.stream.GatewayMessage;
-import io.fairbuzz.core.stream.PrimaryMessage;
 import io.fairbuzz.core.timing.AnswerContext;
 import io.fairbuzz.core.timing.QuestionAge;
 import io.fairbuzz.core.timing.RemoteReading;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Publishes a room's rulings, and replies to later answers from the frozen records. */
+/** Replies to the answers that follow a room's rulings, from the frozen records. */
 final class ClosedQuestions {
     private final String roomId;
 
@@ -36,15 +32,6 @@ final class ClosedQuestions {
         this.state = state;
         this.pipeline = pipeline;
         this.environment = environment;
-    }
-
-    /** Returns the fan-out of a ruling that has just been committed. */
-    FanOut<?> publishRuling(Ranking ranking, List<Player> members) {
-        return new FanOut<PrimaryMessage.RulingRecipient>(
-                -ranking.getShared().summary().question(),
-                members,
-                (player, fanOut) -> addRulingRecipients(player, fanOut, ranking),
-                (_, recipients) -> new PrimaryMessage.Ruling(ranking.getShared(), recipients));
     }
 
     /** Replies, and logs a first late answer as evidence. Requires that the records proposed before the answer arrived are committed. */
@@ -78,19 +65,6 @@ final class ClosedQuestions {
                 }
             }
         });
-    }
-
-    private static void addRulingRecipients(
-            Player player, FanOut<PrimaryMessage.RulingRecipient> fanOut, Ranking ranking) {
-        PlayerOutcome outcome =
-                player.spectator ? PlayerOutcome.NO_ANSWER : ranking.findOutcome(player.id, player.answerIndex);
-        player.answerIndex = -1;
-        player.awaitedQuestion = 0;
-        for (Attachment attachment : player.getAttachments()) {
-            if (outcome != null && attachment.welcomed) {
-                fanOut.addRecipient(attachment.stream, new PrimaryMessage.RulingRecipient(attachment.handle, outcome));
-            }
-        }
     }
 
     private static @Nullable RefusalReason judgeAnswer(@Nullable PlayerResult result, Answer answer) {

@@ -36,18 +36,20 @@ final class RoomTable {
     }
 
     PrimaryRoom activateRoom(Room committed) {
-        return rooms.computeIfAbsent(
-                committed.getId(),
-                roomId -> new PrimaryRoom(
-                        new Roster(committed, state, environment, pipeline, clock, timers, monitor),
-                        new ClosedQuestions(committed, state, pipeline, environment),
-                        new RulingReplay(roomId, state),
-                        state.getArchive(),
-                        pipeline,
-                        environment,
-                        clock,
-                        timers,
-                        () -> rooms.remove(roomId)));
+        return rooms.computeIfAbsent(committed.getId(), roomId -> {
+            RulingReplay replay = new RulingReplay(roomId, state);
+            return new PrimaryRoom(
+                    new Roster(committed, state, environment, pipeline, clock, timers, monitor),
+                    new ClosedQuestions(committed, state, pipeline, environment),
+                    replay,
+                    new RulingPublisher(roomId, state, replay),
+                    state.getArchive(),
+                    pipeline,
+                    environment,
+                    clock,
+                    timers,
+                    () -> rooms.remove(roomId));
+        });
     }
 
     @Nullable

@@ -65,13 +65,27 @@ final class RulingReplay {
             player.lastRuledBeforeSession = question;
         }
         appendRulings(
-                room, new Recipient(player.id, player.spectator, player.lastRuledBeforeSession), attachment, question);
+                room,
+                new Recipient(player.id, player.spectator, player.lastRuledBeforeSession),
+                attachment,
+                omitWithheld(question));
+    }
+
+    /** Sends the ruling of {@code question}, which was withheld at the connection's welcome, and its current outcome. */
+    void sendReleasedRuling(Player player, Attachment attachment, int question) {
+        attachment.stream.flushIfFull();
+        appendRuling(new Recipient(player.id, player.spectator, player.lastRuledBeforeSession), attachment, question);
     }
 
     /** Like {@link #appendLastRuling}, for a replayed connection that the closed {@code room} does not admit. */
     void appendFinalRulings(Room room, SessionIdentity identity, Attachment attachment) {
         int question = findLastQuestion(room, identity.playerId(), identity.spectator());
-        appendRulings(room, new Recipient(identity.playerId(), identity.spectator(), 0), attachment, question);
+        appendRulings(
+                room, new Recipient(identity.playerId(), identity.spectator(), 0), attachment, omitWithheld(question));
+    }
+
+    private int omitWithheld(int lastQuestion) {
+        return lastQuestion > 0 && lastQuestion == state.findWithheldRuling(roomId) ? lastQuestion - 1 : lastQuestion;
     }
 
     private int findLastQuestion(Room room, String playerId, boolean spectator) {

@@ -21,7 +21,7 @@ public record AnswerContext(
     private static final long MAX_DRIFT_DIVISOR = 1000;
 
     /** The hold is subtracted, so the tolerance of the remaining round trip does not cover its drift. */
-    long getLatestArrival() {
+    public long getLatestArrival() {
         return receivedAt - heldMicros + heldMicros / MAX_DRIFT_DIVISOR;
     }
 

@@ -75,9 +75,14 @@ public final class DelayFlags {
         return unexplainedMicros > Math.min(marginMicros + TOLERANCE_MICROS, MAX_DELAY_MICROS);
     }
 
-    /** Returns whether {@code judged} beats {@code nextReactionMicros} even if all time since the room's first prompt was reaction time. */
+    /**
+     * Returns whether {@code judged} precedes every other room's reveal, and beats {@code nextReactionMicros} even if all
+     * time since the room's first prompt was reaction time.
+     */
     public static boolean isVerified(JudgedAnswer judged, long nextReactionMicros) {
         long roundTripMicros = judged.evidence().getRoomRoundTripMicros();
-        return roundTripMicros != Durations.UNKNOWN && roundTripMicros <= nextReactionMicros + TOLERANCE_MICROS;
+        return !judged.mayFollowReveal()
+                && roundTripMicros != Durations.UNKNOWN
+                && roundTripMicros <= nextReactionMicros + TOLERANCE_MICROS;
     }
 }

@@ -1,0 +1,135 @@
+package io.fairbuzz.core.primary;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.QuestionId;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.Question;
+import io.fairbuzz.core.log.Room;
+import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.timing.ServiceClock;
+import io.fairbuzz.core.timing.TimerQueue;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Releases each withheld ruling once the answer window has passed since its room's opening, and tells a bulk opening
+ * how soon that can be. See journal/decisions/withheld-rulings.md.
+ */
+final class RulingReleaser {
+    private final ShardState state;
+    private final RoomTable rooms;
+    private final CommitPipeline pipeline;
+    private final ServiceClock clock;
+    private final TimerQueue timers;
+    private final QuestionAges ages;
+    private final long clockId;
+
+    RulingReleaser(
+            ShardState state,
+            RoomTable rooms,
+            CommitPipeline pipeline,
+            ServiceClock clock,
+            TimerQueue timers,
+            QuestionAges ages,
+            long clockId) {
+        this.state = state;
+        this.rooms = rooms;
+        this.pipeline = pipeline;
+        this.clock = clock;
+        this.timers = timers;
+        this.ages = ages;
+        this.clockId = clockId;
+    }
+
+    /** Takes over from an earlier primary. A question of unknown age is withheld for a whole window from now. */
+    void resumeReleases() {
+        long now = clock.readClock();
+        state.getWithheldRulings().getQuestionsByRoom().forEach((roomId, question) -> {
+            QuestionSettings settings = state.getArchive().findStoredBody(roomId, question);
+            long windowMicros = settings == null ? 0 : settings.answerWindowMicros();
+            scheduleRelease(roomId, question, ages.getUnreleasedAge(roomId, now).openedLatest() + windowMicros);
+        });
+    }
+
+    void scheduleRelease(String roomId, int question, long releaseAt) {
+        timers.createTimer(() -> proposeRelease(roomId, question)).scheduleNoLaterThan(releaseAt);
+    }
+
+    /**
+     * Returns null unless {@code command} must wait for a release. The next prompt can reveal the correct choices through
+     * its list of allowed players, and a close would end the connections before they have the ruling.
+     */
+    HostReply.@Nullable WithheldRulings findBlockingRulings(HostRequest command) {
+        if (state.getWithheldRulings().getQuestionsByRoom().isEmpty()) {
+            return null;
+        }
+        List<QuestionId> targets = switch (command) {
+            case HostRequest.OpenQuestion open -> List.of(new QuestionId(open.roomId(), open.question()));
+            case HostRequest.OpenQuestions open -> open.questions();
+            case HostRequest.PrepareOpenings prepare -> prepare.questions();
+            case HostRequest.CloseRoom close -> List.of(createNextQuestionId(close.roomId()));
+            case HostRequest.DeleteRoom delete -> List.of(createNextQuestionId(delete.roomId()));
+            default -> List.of();
+        };
+        List<QuestionId> blocking = targets.stream()
+                .filter(target -> target.question() > 1)
+                .map(target -> new QuestionId(target.roomId(), target.question() - 1))
+                .filter(previous -> state.findWithheldRuling(previous.roomId()) == previous.question())
+                .toList();
+        return blocking.isEmpty() ? null : new HostReply.WithheldRulings(blocking);
+    }
+
+    /** Needs no commit: a room that this primary has not seen open has its whole window ahead. */
+    HostReply prepareOpenings(HostRequest.PrepareOpenings request) {
+        long now = clock.readClock();
+        long revealAt = now + request.settings().answerWindowMicros();
+        for (QuestionId id : request.questions()) {
+            revealAt = Math.min(revealAt, findEarliestReveal(id, request.settings(), now));
+        }
+        return new HostReply.OpeningsPrepared(clockId, now, revealAt - now);
+    }
+
+    /** Returns {@link Long#MAX_VALUE} unless {@code id} was opened with the prompt and the correct choices of {@code asked}. */
+    private long findEarliestReveal(QuestionId id, QuestionSettings asked, long now) {
+        QuestionSettings opened = findSettings(id);
+        if (opened == null
+                || !opened.promptJson().equals(asked.promptJson())
+                || !Objects.equals(opened.correctChoices(), asked.correctChoices())) {
+            return Long.MAX_VALUE;
+        }
+        Long proposedEarliest = ages.getUnreleasedAge(id.roomId(), now).openedEarliest();
+        return opened.withholding() == null
+                        || proposedEarliest == null
+                        || state.getWithheldRulings().findQuestion(id.roomId()) != id.question()
+                ? now
+                : proposedEarliest + opened.withholding().secretMicros();
+    }
+
+    private @Nullable QuestionSettings findSettings(QuestionId id) {
+        Room room = state.findRoom(id.roomId());
+        if (room == null || id.question() > room.getLastQuestion()) {
+            return null;
+        }
+        Question open = room.findOpenQuestion(id.question());
+        return open == null ? state.getArchive().findStoredBody(id.roomId(), id.question()) : open.getSettings();
+    }
+
+    private QuestionId createNextQuestionId(String roomId) {
+        return new QuestionId(roomId, state.findWithheldRuling(roomId) + 1);
+    }
+
+    private void proposeRelease(String roomId, int question) {
+        pipeline.proposeRecord(new LogRecord.ReleaseRuling(roomId, question), effective -> {
+            PrimaryRoom room = rooms.findRoom(roomId);
+            Room committed = state.findLiveRoom(roomId);
+            // A room with only spectators is active, but not live.
+            if (effective && room != null && (committed == null || committed.getLastRuled() == question)) {
+                room.releaseRuling(question);
+            }
+        });
+        pipeline.requestOpeningCommit();
+    }
+}

@@ -1,0 +1,306 @@
+package io.fairbuzz.core.scenario;
+
+import static io.fairbuzz.core.scenario.ShardFixture.ROOM;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.QuestionId;
+import io.fairbuzz.core.host.RevealTime;
+import io.fairbuzz.core.model.QuestionSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class WithheldRulingTest {
+    static final QuestionId FIRST = new QuestionId(ROOM, 1);
+    static final long WINDOW_MILLIS = 10_000;
+    static final String BODY_HASH = "6861736865642d626f6479";
+
+    final ShardFixture shard = new ShardFixture();
+    final TestConnection ana = shard.joinPlayer(shard.gatewayA, "ana");
+    final TestConnection ben = shard.joinPlayer(shard.gatewayB, "ben");
+
+    QuestionSettings settings =
+            new QuestionSettings("1", WINDOW_MILLIS * 1000, 100_000, List.of("secret"), null, List.of(), BODY_HASH);
+
+    long openedAt;
+
+    @Test
+    void hostGetsTheRulingAtOnceAndConnectionsAfterTheWindow() {
+        TestConnection spectator = shard.joinSpectators(shard.gatewayA, 1).getFirst();
+        playQuestion(WINDOW_MILLIS);
+        assertThat(shard.getJudgedRuling(1).outcome().winnerVerified()).isTrue();
+
+        advanceTo(WINDOW_MILLIS - 5);
+        assertThat(listWithheld()).containsExactly(FIRST);
+        Stream.of(ana, ben, spectator).forEach(WithheldRulingTest::assertUninformed);
+
+        advanceTo(WINDOW_MILLIS + 5);
+        assertThat(listWithheld()).isEmpty();
+        assertThat(ana.frames).endsWith("receipt 300", "ruling 1 winner=ana RANKED");
+        assertThat(spectator.frames).endsWith("prompt 1", "ruling 1 winner=ana NO_ANSWER");
+    }
+
+    @Test
+    void rulingAfterTheWindowIsNotDelayed() {
+        openQuestion(WINDOW_MILLIS);
+        answerAt(ana, 300);
+        advanceTo(WINDOW_MILLIS + 200);
+        assertUninformed(ana);
+
+        sendAnswer(ben, WINDOW_MILLIS);
+        shard.advanceMillis(15);
+
+        assertThat(ana.frames).endsWith("receipt 300", "ruling 1 winner=ana RANKED");
+    }
+
+    @Test
+    void newConnectionsAndOutcomesWaitForTheRelease() {
+        playQuestion(WINDOW_MILLIS);
+        shard.judgeQuestion("ana");
+        TestConnection reconnected = shard.joinPlayer(shard.gatewayB, "ana");
+        TestConnection reloaded = shard.joinPlayer(shard.gatewayA, "ben", "session-2");
+        TestConnection spectator = shard.joinSpectators(shard.gatewayA, 1).getFirst();
+        List<TestConnection> connections = List.of(ana, reconnected, reloaded, spectator);
+
+        advanceTo(WINDOW_MILLIS - 5);
+        connections.forEach(WithheldRulingTest::assertUninformed);
+
+        advanceTo(WINDOW_MILLIS + 15);
+        for (TestConnection connection : connections) {
+            assertThat(connection.ruling.summary().winner()).isEqualTo("ana");
+            assertThat(connection.frames).endsWith("outcome 1 count=1");
+        }
+    }
+
+    @Test
+    void voidDoesNotReleaseTheRuling() {
+        openQuestion(WINDOW_MILLIS);
+        answerAt(ana, 300);
+        shard.judgeQuestion(null);
+        advanceTo(WINDOW_MILLIS - 5);
+        assertUninformed(ana);
+
+        advanceTo(WINDOW_MILLIS + 15);
+        assertThat(ana.frames).endsWith("ruling 1 winner=null UNRANKED", "outcome 1 count=1");
+    }
+
+    static Stream<Named<Consumer<ShardFixture>>> listTakeovers() {
+        return Stream.of(
+                Named.of("failover", ShardFixture::failOver),
+                Named.of("restart", ShardFixture::restartFromSnapshot),
+                Named.of("snapshot", ShardFixture::installSnapshot));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listTakeovers")
+    void nextPrimaryWithholdsAndReleasesTheRuling(Consumer<ShardFixture> takeOver) {
+        playQuestion(WINDOW_MILLIS);
+        advanceTo(2000);
+        takeOver.accept(shard);
+
+        advanceTo(WINDOW_MILLIS - 5);
+        assertUninformed(ana);
+        assertThat(listWithheld()).containsExactly(FIRST);
+
+        advanceTo(2000 + WINDOW_MILLIS + 15);
+        assertThat(ana.frames).endsWith("ruling 1 winner=ana RANKED");
+    }
+
+    @Test
+    void failoverKeepsTheReleaseTimeAndTheVerifiedWin() {
+        openQuestion(WINDOW_MILLIS);
+        shard.failOver();
+        answerAt(ana, 3000);
+        answerAt(ben, 4000);
+        advanceTo(5000);
+        shard.failOver();
+
+        advanceTo(WINDOW_MILLIS + 15);
+
+        assertThat(ana.ruling.summary().winnerVerified()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "295, false", "400, true"})
+    void answerThatMayFollowARevealIsNoVerifiedWin(long secretMillis, boolean expectedVerified) {
+        playQuestion(secretMillis);
+
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("ana");
+        assertThat(shard.getJudgedRuling(1).outcome().winnerVerified()).isEqualTo(expectedVerified);
+        assertThat(shard.getAnswer(1, "ana").judged().mayFollowReveal()).isEqualTo(!expectedVerified);
+
+        shard.judgeQuestion("ana");
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("ben");
+        assertThat(shard.getJudgedRuling(1).outcome().winnerVerified()).isFalse();
+    }
+
+    @Test
+    void slowCommitOfTheOpeningUsesUpTheSecretTime() {
+        shard.commitsHeld = true;
+        openQuestion(1000);
+        shard.advanceMillis(900);
+        shard.commitsHeld = false;
+        shard.advanceMillis(0);
+        openedAt = shard.now;
+        answerAt(ana, 300);
+        answerAt(ben, 600);
+
+        assertThat(shard.getAnswer(1, "ana").judged().mayFollowReveal()).isTrue();
+    }
+
+    @Test
+    void timeOfAnotherClockVerifiesNobody() {
+        openedAt = shard.now;
+        submitOpening(new RevealTime(shard.getClockId() + 1, Long.MAX_VALUE));
+        answerAt(ana, 300);
+
+        assertThat(shard.getAnswer(1, "ana").judged().mayFollowReveal()).isTrue();
+    }
+
+    @Test
+    void buzzerQuestionSendsNoCutoff() {
+        settings = new QuestionSettings(
+                "1",
+                WINDOW_MILLIS * 1000,
+                0,
+                List.of("secret"),
+                new QuestionSettings.CloseAfter(1, 0),
+                List.of(),
+                "00");
+        openQuestion(WINDOW_MILLIS);
+        answerAt(ana, 300);
+        TestConnection reloaded = shard.joinPlayer(shard.gatewayA, "ben", "session-2");
+        advanceTo(WINDOW_MILLIS - 5);
+        Stream.of(ana, ben, reloaded).forEach(WithheldRulingTest::assertUninformed);
+
+        advanceTo(WINDOW_MILLIS + 4000);
+        assertThat(ana.ruling.summary().cutoffMicros()).isEqualTo(300_000);
+    }
+
+    @Test
+    void nextOpeningCloseAndDeletionWaitForTheRelease() {
+        playQuestion(WINDOW_MILLIS);
+        List<HostRequest> commands = List.of(
+                new HostRequest.PrepareOpenings(List.of(new QuestionId(ROOM, 2)), settings),
+                new HostRequest.OpenQuestion(ROOM, 2, settings),
+                new HostRequest.CloseRoom(ROOM),
+                new HostRequest.DeleteRoom(ROOM));
+        for (HostRequest command : commands) {
+            assertThat(shard.submitRequest(command))
+                    .isCompletedWithValue(new HostReply.WithheldRulings(List.of(FIRST)));
+        }
+        var retry = shard.openQuestion(1, settings);
+        advanceTo(WINDOW_MILLIS + 5);
+        assertThat(retry).isCompletedWithValue(new HostReply.Created(true));
+
+        shard.openQuestion(2, settings);
+        shard.advanceMillis(10);
+        assertThat(ana.frames).endsWith("ruling 1 winner=ana RANKED", "prompt 2");
+    }
+
+    @Test
+    void commandsBehindAnUncommittedRulingAreRefused() {
+        openQuestion(WINDOW_MILLIS);
+        answerAt(ana, 300);
+        shard.commitsHeld = true;
+        answerAt(ben, 600);
+        var opening = shard.openQuestion(2, settings);
+        var close = shard.submitRequest(new HostRequest.CloseRoom(ROOM));
+        shard.commitsHeld = false;
+        shard.advanceMillis(200);
+
+        assertThat(opening).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.PREVIOUS_QUESTION_OPEN));
+        assertThat(close).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
+        assertUninformed(ana);
+    }
+
+    @Test
+    void preparationReportsAnEarlierOpeningOfTheSameQuestion() {
+        assertThat(prepareOpening(settings).secretMicros()).isEqualTo(WINDOW_MILLIS * 1000);
+        playQuestion(8000);
+
+        advanceTo(3000);
+        assertThat(prepareOpening(settings).secretMicros()).isBetween(4_990_000L, 5_000_000L);
+        assertThat(prepareOpening(settings.withoutCorrectChoices()).secretMicros())
+                .isEqualTo(WINDOW_MILLIS * 1000);
+
+        shard.restartFromSnapshot();
+        assertThat(prepareOpening(settings).secretMicros()).isZero();
+    }
+
+    @Test
+    void backupLacksTheCorrectChoicesOfAnOpenQuestion() {
+        shard.openQuestion(1, settings);
+        shard.advanceMillis(100);
+        assertThat(exportText()).doesNotContain("secret", "hashed-body");
+
+        shard.judgeQuestion(null);
+        shard.advanceMillis(100);
+        assertThat(exportText()).contains("secret", "hashed-body");
+    }
+
+    private void playQuestion(long secretMillis) {
+        openQuestion(secretMillis);
+        answerAt(ana, 300);
+        answerAt(ben, 600);
+    }
+
+    private void openQuestion(long secretMillis) {
+        shard.advanceMillis(100);
+        openedAt = shard.now;
+        submitOpening(new RevealTime(shard.getClockId(), shard.now + secretMillis * 1000));
+    }
+
+    private void submitOpening(RevealTime reveal) {
+        shard.submitRequest(new HostRequest.OpenQuestions(List.of(FIRST), settings, Map.of(), reveal));
+    }
+
+    private HostReply.OpeningsPrepared prepareOpening(QuestionSettings asked) {
+        return (HostReply.OpeningsPrepared) shard.submitRequest(new HostRequest.PrepareOpenings(List.of(FIRST), asked))
+                .join();
+    }
+
+    private void answerAt(TestConnection connection, long reactionMillis) {
+        advanceTo(reactionMillis);
+        sendAnswer(connection, reactionMillis);
+        shard.advanceMillis(150);
+    }
+
+    private void sendAnswer(TestConnection connection, long reactionMillis) {
+        connection.session.onAnswer(
+                1, connection.prompt.stamp(), reactionMillis * 1000, "secret", shard.now, shard.now);
+    }
+
+    private void advanceTo(long ageMillis) {
+        shard.advanceMillis(ageMillis - (shard.now - openedAt) / 1000);
+    }
+
+    private List<QuestionId> listWithheld() {
+        return ((HostReply.WithheldRulings) shard.runQuery(new HostRequest.GetWithheldRulings(null, 0))).questions();
+    }
+
+    private String exportText() {
+        return new String(
+                new BinaryWriter()
+                        .writeList(new Archive(shard.copySnapshot()).exportValues(new byte[0]))
+                        .toByteArray(),
+                ISO_8859_1);
+    }
+
+    private static void assertUninformed(TestConnection connection) {
+        assertThat(connection.frames)
+                .contains("welcome")
+                .noneMatch(frame -> frame.matches("(ruling|outcome|cutoff).*"));
+    }
+}
