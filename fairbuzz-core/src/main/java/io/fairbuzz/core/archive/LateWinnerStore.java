@@ -3,9 +3,11 @@ package io.fairbuzz.core.archive;
 import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.model.JudgedAnswer;
 import java.util.List;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The late winners that the feed has reported, and the late answers among which they are found. */
 public final class LateWinnerStore {
@@ -28,6 +30,20 @@ public final class LateWinnerStore {
     public List<LateWinner> listWinners(String roomId, int question) {
         return store.listValues(
                 ArchiveKeys.createLateWinnerRange(roomId, question), Integer.MAX_VALUE, LateWinner::read);
+    }
+
+    /** Keeps the question's fastest reaction time of the late answers that were erased before they beat a winner. */
+    public void addErasedReaction(String roomId, int question, long reactionMicros) {
+        Long fastestMicros = findErasedReaction(roomId, question);
+        if (fastestMicros == null || reactionMicros < fastestMicros) {
+            store.put(
+                    ArchiveKeys.createErasedLateReactionKey(roomId, question),
+                    new BinaryWriter().writeNumber(reactionMicros).toByteArray());
+        }
+    }
+
+    public @Nullable Long findErasedReaction(String roomId, int question) {
+        return store.findValue(ArchiveKeys.createErasedLateReactionKey(roomId, question), BinaryReader::readLong);
     }
 
     /** Passes each player ID and late answer to {@code visitor}, until it returns false. It must not write. */

@@ -177,7 +177,7 @@ final class PlayerEraser {
     private void proposeStep() {
         HostRequest.ErasePlayer request = queue.element();
         LogRecord step = new LogRecord.ContinuePlayerErasure(
-                request.roomId(), request.playerId(), primary.getProtocolVersion() >= NodeProtocol.VERSION_4);
+                request.roomId(), request.playerId(), true, primary.getProtocolVersion() >= NodeProtocol.VERSION_5);
         primary.commitRecord(step, continues -> {
             queue.remove();
             if (continues) {

@@ -88,11 +88,7 @@ public final class RoomCommands {
                         wrapRecord(writeId, new LogRecord.InvitePlayers(reserve.roomId(), reserve.invitedPlayerIds())),
                         effective ->
                                 reply.accept(effective ? countTokens(reserve) : explainRejection(reserve.roomId())));
-            case HostRequest.Judge judge ->
-                commitRoomRecord(
-                        judge.roomId(),
-                        createJudgementRecord(judge),
-                        effective -> reply.accept(finishJudgement(judge, effective)));
+            case HostRequest.Judge judge -> judgeQuestion(judge, reply);
             case HostRequest.SetBan ban -> setBan(ban, writeId, reply);
             case HostRequest.RemovePlayer remove -> removePlayer(remove, writeId, reply);
             case HostRequest.ErasePlayer erase -> playerEraser.submitRequest(erase, writeId, reply);
@@ -197,16 +193,41 @@ public final class RoomCommands {
 
     /**
      * Replaces {@code record} with one without effect if its room is closed or deleted, because nothing would erase it from the
-     * log after the deletion, which may be pending.
+     * log after the deletion, which may be pending. A read-only room takes only judgements.
      */
     public LogRecord omitIfDeleted(String roomId, LogRecord record) {
         Room room = state.findRoom(roomId);
-        boolean isFinal = room == null ? archive.getRooms().isDeleted(roomId) : room.isClosed();
+        boolean isFinal = room == null
+                ? archive.getRooms().isDeleted(roomId)
+                : record instanceof LogRecord.Judge ? room.isClosed() : !state.isPlayable(room);
         return isFinal ? new LogRecord.ConfirmLeadership() : record;
     }
 
     private void commitRoomRecord(String roomId, LogRecord record, Consumer<Boolean> completion) {
         primary.commitRecord(omitIfDeleted(roomId, record), completion);
+    }
+
+    /**
+     * Does not log a disqualification that the committed state refuses, because it may name an erased player. The commit proves
+     * that this state was current. No client has seen a pending record, so the request may precede it.
+     */
+    private void judgeQuestion(HostRequest.Judge judge, Consumer<HostReply> reply) {
+        Room room = state.findRoom(judge.roomId());
+        String playerId = judge.playerId();
+        if (room != null
+                && !room.isClosed()
+                && playerId != null
+                && !Judgements.isParticipant(archive, room, judge.question(), playerId)
+                && Judgements.findJudgement(archive.listJudgements(judge.roomId(), judge.question()), playerId)
+                        == null) {
+            HostReply refusal = explainRejectedJudgement(room, judge);
+            primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> reply.accept(refusal));
+        } else {
+            commitRoomRecord(
+                    judge.roomId(),
+                    createJudgementRecord(judge),
+                    effective -> reply.accept(finishJudgement(judge, effective)));
+        }
     }
 
     /** A retry does not log its reason, which may have been erased. */

@@ -54,9 +54,16 @@ public final class LateWinners {
         return listReported().stream().filter(this::isUnresolved).toList();
     }
 
-    /** Like {@link #listUnresolved}, followed by the answers of protocol version 2 that beat the outcome. Those have no feed event. */
+    /**
+     * Like {@link #listUnresolved}, followed by the answers without a feed event that beat the outcome: the fastest one that
+     * was erased before it did so, and those of protocol version 2.
+     */
     public List<LateWinner> listAllUnresolved() {
         List<LateWinner> winners = new ArrayList<>(listUnresolved());
+        Long erasedMicros = archive.getLateWinners().findErasedReaction(roomId, question);
+        if (erasedMicros != null && beatsWinner("", erasedMicros)) {
+            winners.add(new LateWinner("", erasedMicros));
+        }
         // A ruling with a collection limit has protocol version 3, and so have the answers after it.
         if (!header.evidence().hasCollectionLimit()) {
             collectStoredWinners(winners, late -> !isReportable(late));
@@ -73,6 +80,15 @@ public final class LateWinners {
 
     public boolean wouldHaveWon(String playerId, JudgedAnswer late) {
         return beatsWinner(playerId, late.answer().reactionMicros()) && isValid(late, archive.findQuestionBody(header));
+    }
+
+    /** Call before erasing the late answer of a player who can win. A later disqualification may make it the fastest. */
+    void keepReactionTime(String playerId, JudgedAnswer late) {
+        long reactionMicros = late.answer().reactionMicros();
+        if (isValid(late, archive.findQuestionBody(header))
+                && !listReported().contains(new LateWinner(playerId, reactionMicros))) {
+            archive.getLateWinners().addErasedReaction(roomId, question, reactionMicros);
+        }
     }
 
     /** Call once for a late answer that has just been stored. */
@@ -157,7 +173,7 @@ public final class LateWinners {
             return winner == null || reactionMicros < winner.reactionMicros();
         }
         // An erased answer has no tie hash.
-        if (winner.playerId().isEmpty()) {
+        if (playerId.isEmpty() || winner.playerId().isEmpty()) {
             return true;
         }
         byte[] winnerHash = RankingBuilder.computeTieHash(roomId, question, winner.playerId());

@@ -118,7 +118,13 @@ final class PlayerErasures {
                         ? result.toAnonymousReaction()
                         : PlayerResult.ERASED;
             });
-            eraseLateAnswer(room.getId(), question, playerId, disqualification != null);
+            JudgedAnswer late = archive.findLateAnswer(room.getId(), question, playerId);
+            if (late != null) {
+                if (canWin && step.keepsLateReactions()) {
+                    LateWinners.load(archive, header).keepReactionTime(playerId, late);
+                }
+                eraseLateAnswer(room.getId(), question, playerId, disqualification != null);
+            }
         }
         // Only some replicas have the body of a ruling of release 0.1.0.
         boolean hasReplicatedBody = header == null || header.summary().closeReason() != null;
@@ -147,9 +153,7 @@ final class PlayerErasures {
     }
 
     private void eraseLateAnswer(String roomId, int question, String playerId, boolean disqualified) {
-        if (archive.findLateAnswer(roomId, question, playerId) == null) {
-            return;
-        }
+
         archive.deleteLateAnswer(roomId, question, playerId);
         List<LateWinner> winners = archive.getLateWinners().listWinners(roomId, question);
         for (int index = 0; index < winners.size(); index++) {

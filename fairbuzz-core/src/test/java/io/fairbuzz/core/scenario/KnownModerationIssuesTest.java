@@ -12,6 +12,7 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.QuestionSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,6 @@ class KnownModerationIssuesTest {
                 assertThat(restarted.findEvictionAfter(ROOM, "spectator0", 0)).isNotNull());
     }
 
-    /** Only the state machine can refuse the record, because a pending one may make it effective. */
     @Test
     void refusedDisqualificationDoesNotLogAnErasedId() {
         eraseLateWinner(shard, "late");
@@ -42,7 +42,20 @@ class KnownModerationIssuesTest {
         shard.advanceMillis(200);
 
         assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.PLAYER_NOT_FOUND));
-        expectFailure(() -> assertThat(records).noneMatch(LogRecord.Judge.class::isInstance));
+        assertThat(records).isNotEmpty().noneMatch(LogRecord.Judge.class::isInstance);
+    }
+
+    @Test
+    void refusedOpeningDoesNotLogAnErasedId() {
+        eraseLateWinner(shard, "late");
+        List<LogRecord> records = new ArrayList<>();
+        shard.commitListener = entry -> records.addAll(LogEntry.decode(entry).records());
+
+        var reply = shard.openQuestion(3, new QuestionSettings("1", 600_000, 0, null, null, List.of("other"), "00"));
+        shard.advanceMillis(200);
+
+        assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.QUESTION_OUT_OF_ORDER));
+        assertThat(records).isNotEmpty().noneMatch(LogRecord.OpenQuestion.class::isInstance);
     }
 
     /** A leave counts only on the last connection, and the dead one then ends as a loss. */

@@ -88,7 +88,6 @@ class LateWinnerTest {
         assertThat(listReported()).isEmpty();
     }
 
-    /** Expected to fail: the erasure deletes the reaction time of an unreported late answer. */
     @Test
     void disqualificationReportsAnErasedLateAnswerThatBeatsTheSuccessor() {
         sendAnswer(late, 400, "a");
@@ -99,8 +98,27 @@ class LateWinnerTest {
         shard.judgeQuestion("first");
 
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("second");
-        KnownTimingIssuesTest.expectFailure(
-                () -> assertThat(shard.getJudgedRuling(1).lateWinners()).containsExactly(new LateWinner("", 400_000)));
+        assertThat(shard.getJudgedRuling(1).lateWinners()).containsExactly(new LateWinner("", 400_000));
+
+        shard.judgeQuestion(null);
+        assertThat(shard.getJudgedRuling(1).lateWinners()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"550, a, false", "400, wrong, false", "400, a, true"})
+    void erasedLateAnswerThatCannotBeatTheSuccessorIsNotReported(
+            int reactionMillis, String choice, boolean disqualified) {
+        sendAnswer(late, reactionMillis, choice);
+        if (disqualified) {
+            shard.judgeQuestion("late");
+        }
+        shard.submitRequest(new HostRequest.ErasePlayer(ShardFixture.ROOM, "late"));
+        shard.advanceMillis(200);
+
+        shard.judgeQuestion("first");
+
+        assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("second");
+        assertThat(shard.getJudgedRuling(1).lateWinners()).isEmpty();
     }
 
     @Test
