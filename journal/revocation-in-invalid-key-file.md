@@ -14,3 +14,6 @@
   counts only as a whole value in its list, outside comments. [The current rule](semicolon-revokes-api-key.md) also covers typos.
 - **Test:** `ClientSecurityTest`, the tests of invalid files.
 - **Cost:** The files are read every second instead of every 2 s.
+- **UTF-16:** the JSON parser read such a file, but the search for deleted keys did not. `AsciiText` now drops NUL bytes and byte order marks, for PEM files too.
+- **A shorter rule was rejected:** "a key stays in force if the text has it outside comments" needs a quarter of `KeyRevocations`, by estimate. It leaves write access to a key
+  that was moved to the read-only list or to a field such as `old_api_keys`. Revoking nothing in an invalid file keeps a leaked key working.

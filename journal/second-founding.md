@@ -14,3 +14,7 @@ Found by a tester of membership.
 node contacts a drained one. While no founder is in service, the control leader now sends them its heartbeats, which arrive within their founding delay of 2 s. That needs
 their addresses, from its map or its seeds. Founders that it cannot reach see exactly what a new cluster's do. A model tester showed that after a change of the other nodes' seeds, and
 `ControlRecoveryTest.emptiedFounders*` is expected to fail.
+
+**Seeds without the founders.** From protocol version 5, the map keeps each founder's last address, and every control member sends the heartbeats, so that they need no leader.
+They go to the address and not to the node ID: a timeout to a node ID counts as a frozen peer, and a retired machine would have been one for ever.
+[What remains](decisions/indistinguishable-origins.md) is a limit.

@@ -7,6 +7,6 @@
 - **Wrong clocks.** The first fix took a constant if the clock was outside 2025 to 2056, or behind the backup's shard IDs, so two such restores always collided. The first case is now refused. In the second, which also follows a recovery of a newly restored cluster, the seconds modulo 10^7 are added.
 - **Higher lost IDs.** After a clock was set back, the first restore's rooms got 404, because their IDs were above the second's. A model tester of backups
   showed the same after a `recover` that ran ahead of the clock. A restored cluster now answers 410 for every shard that it lacks, also a mistyped one.
-- **Open.** The IDs repeat if the clock shows the same seconds again. The file and the clock are the only inputs, so no rule can tell the two runs apart.
+- **Superseded** by [random IDs](decisions/random-history-ids.md). The IDs repeat if the clock shows the same seconds again. The file and the clock are the only inputs, so no rule can tell the two runs apart.
   Random IDs within 9 digits would instead let restores with correct clocks collide.
-- **Tests.** `RestoredClusterIT`, and `BackupFileTest`, with an expected failure.
+- **Tests.** `RestoredClusterIT`.
