@@ -3,6 +3,7 @@ package io.fairbuzz.cli.load;
 import io.fairbuzz.cli.launcher.CpuList;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.client.player.StandbyMode;
 import io.fairbuzz.loadtest.faults.Fault;
 import io.fairbuzz.loadtest.generator.Coordinator;
 import io.fairbuzz.loadtest.generator.ThreadPriorities;
@@ -10,6 +11,7 @@ import io.fairbuzz.loadtest.generator.WorkerSizing;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import io.fairbuzz.loadtest.report.Report;
 import io.fairbuzz.loadtest.workload.Population;
+import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
@@ -81,11 +83,9 @@ public final class LoadCommand implements Callable<Integer> {
     private Report runOnLocalCluster(OutputDirectory output) throws IOException, InterruptedException {
         int playerCount = Population.countPeakPlayers(output.workload());
         long minSize = Math.max(1, Math.ceilDiv(playerCount, WorkerSizing.getOpenFileLimit() * 9 / 10));
-        boolean hasDrain = output.workload().faults().stream().anyMatch(fault -> fault.action() == Fault.Action.DRAIN);
-        long defaultSize = Math.max(
-                DEFAULT_NODE_COUNT + (hasDrain ? 1 : 0),
-                Math.ceilDiv(playerCount, WorkerSizing.getOpenFileLimit() * 8 / 10));
-        int size = Objects.requireNonNullElse(nodeCount, (int) defaultSize);
+        int size = Objects.requireNonNullElse(
+                nodeCount,
+                computeDefaultNodeCount(output.workload(), options.standbyMode, WorkerSizing.getOpenFileLimit()));
         if (size < minSize) {
             throw new IllegalArgumentException("--nodes must be at least " + minSize + " for " + playerCount
                     + " players with a limit of " + WorkerSizing.getOpenFileLimit() + " open files, but is " + size);
@@ -110,6 +110,17 @@ public final class LoadCommand implements Callable<Integer> {
             Directories.deleteRecursively(directory);
         }
         return report;
+    }
+
+    /** Leaves a fifth of each node's open files unused, and a tenth after the loss of one node in a workload with faults. */
+    static int computeDefaultNodeCount(Workload workload, StandbyMode standbyMode, long openFileLimit) {
+        long socketCount =
+                (long) Population.countPeakPlayers(workload) * WorkerSizing.countConnectionsPerPlayer(standbyMode);
+        boolean hasDrain = workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.DRAIN);
+        long capacityCount = Math.max(
+                Math.ceilDiv(socketCount, openFileLimit * 8 / 10),
+                workload.faults().isEmpty() ? 0 : 1 + Math.ceilDiv(socketCount, openFileLimit * 9 / 10));
+        return (int) Math.max(DEFAULT_NODE_COUNT + (hasDrain ? 1 : 0), capacityCount);
     }
 
     private Report runWorkload(OutputDirectory output, Path manifestFile) throws IOException, InterruptedException {

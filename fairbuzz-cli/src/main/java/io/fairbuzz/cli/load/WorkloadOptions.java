@@ -74,7 +74,7 @@ final class WorkloadOptions {
         if (workerCount != null && workerCount < 1) {
             throw new IllegalArgumentException("--workers must be at least 1, but is " + workerCount);
         }
-        return workerCount == null ? WorkerSizing.computeWorkerCount(workload) : workerCount;
+        return workerCount == null ? WorkerSizing.computeWorkerCount(workload, standbyMode) : workerCount;
     }
 
     OutputDirectory getOutput(Workload workload) {

@@ -49,6 +49,22 @@ class LoadCommandIT {
     }
 
     @Test
+    void playersWhoDepartInEveryWayBreakNoPromise() throws IOException {
+        writeWorkload(8, 400);
+        Path file = directory.resolve("workload.json");
+        ObjectNode workload = (ObjectNode) HostJson.MAPPER.readTree(file.toFile());
+        ObjectNode departures = workload.putObject("departures");
+        Stream.of("close_page", "crash", "reload", "lock", "network_change", "connection_stall")
+                .forEach(kind -> departures.put(kind, 0.02));
+        Files.write(file, HostJson.encode(workload));
+        assertThat(runCommand("load")).isZero();
+        JsonNode report =
+                HostJson.MAPPER.readTree(directory.resolve("report.json").toFile());
+        assertThat(report.path("rulings").asInt()).isEqualTo(16);
+        assertThat(report.path("departures").asInt()).isGreaterThan(50);
+    }
+
+    @Test
     void invalidOptionsAreRefusedBeforeAnythingStarts() throws IOException {
         writeWorkload(1, 4000);
         assertThat(runCommand("load", "--nodes=3", "--cluster=cluster.json")).isEqualTo(2);

@@ -90,11 +90,16 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
 
     @Override
     public void close(int closeCode) {
+        close(closeCode, CloseCodes.getClientReason(closeCode));
+    }
+
+    /** Like {@link #close(int)}, with {@code reason} as the text of the close frame. */
+    public void close(int closeCode, String reason) {
         boolean sendsCloseFrame = isOpen() && closeCode != ABNORMAL_CLOSURE;
         closed = true;
         if (context != null) {
             if (sendsCloseFrame) {
-                sendCloseFrame(context, closeCode);
+                sendCloseFrame(context, closeCode, reason);
             } else {
                 context.close();
             }
@@ -169,8 +174,8 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
     }
 
     /** The server closes the socket (RFC 6455, section 7.1.1). Input for a closed one causes a reset, which can discard the frame. */
-    private static void sendCloseFrame(ChannelHandlerContext context, int closeCode) {
-        context.writeAndFlush(new CloseWebSocketFrame(closeCode, CloseCodes.getClientReason(closeCode)));
+    private static void sendCloseFrame(ChannelHandlerContext context, int closeCode, String reason) {
+        context.writeAndFlush(new CloseWebSocketFrame(closeCode, reason));
         Future<?> timer = context.executor().schedule(() -> context.close(), CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         context.channel().closeFuture().addListener(unused -> timer.cancel(false));
     }

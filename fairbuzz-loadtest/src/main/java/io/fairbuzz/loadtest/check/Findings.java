@@ -45,8 +45,11 @@ public final class Findings {
         UNVERIFIED_ROUND_TRIP,
         /** Players whose seat was refused explicitly under overload, at least once. Not a failure. */
         SEATS_REFUSED,
-        /** Connection attempts after each player's first. */
+        /** Connection attempts after each player's first, without those for a standby. */
         RECONNECTIONS,
+        STANDBY_DIALS,
+        STANDBY_PROMOTIONS,
+        DEPARTURES,
         /** Times that a due hedge was postponed by 500 ms because of the generator's own read backlog. */
         POSTPONED_HEDGES
     }

@@ -82,7 +82,7 @@ public record Coordinator(
                                         .map(fault ->
                                                 workload.getRoundStartMicros(fault.round()) + fault.offsetMs() * 1000))
                         .flatMap(times -> times)
-                        .reduce(0L, Math::min);
+                        .reduce(-workload.getDepartureLeadMicros(), Math::min);
     }
 
     /** Returns the IDs of the rooms that the coordinator created: the shared rooms, or else the largest. */

@@ -44,19 +44,27 @@ final class PlayerRecorder implements LinkObserver {
     }
 
     void recordInjectedDisconnect(Interruption.Cause cause) {
-        long nowMicros = loop.getTimeMicros();
-        if (injectedDisconnectAt != 0) {
-            // The abandoned attempt is injected delay too.
-            player.interruptions.add(
-                    Interruption.ofStall(injectedDisconnectAt, nowMicros, nowMicros - injectedDisconnectAt));
-        }
-        injectedDisconnectAt = nowMicros;
+        restartInjectedDisconnect();
+        injectedDisconnectAt = loop.getTimeMicros();
         if (disconnectCause != Interruption.Cause.SILENT_LOSS) {
             disconnectCause = cause;
         }
     }
 
+    /** Records the injected reconnection in progress, if any, as a stall until now, because it has been abandoned. */
+    void restartInjectedDisconnect() {
+        if (injectedDisconnectAt != 0) {
+            long nowMicros = loop.getTimeMicros();
+            player.interruptions.add(
+                    Interruption.ofStall(injectedDisconnectAt, nowMicros, nowMicros - injectedDisconnectAt));
+            injectedDisconnectAt = nowMicros;
+        }
+    }
+
     void recordLeave() {
+        if (disconnectCause == Interruption.Cause.SILENT_LOSS) {
+            restartInjectedDisconnect();
+        }
         player.leftAt = loop.getTimeMicros();
         player.lastConnectedAt = connectStartedAt != 0 ? connectStartedAt : player.leftAt;
     }
@@ -159,12 +167,15 @@ final class PlayerRecorder implements LinkObserver {
             case ClientMessage.Displayed displayed -> {
                 displayedWriteLagMicros = RunClock.getTimeMicros() - dueAt;
                 RoundRecord record = player.getOrCreateRound(displayed.question());
-                record.displayedLagUs =
-                        RunClock.getTimeMicros() - record.displayedAt - getHoldMicros(displayed) - delayMicros;
+                if (record.writtenAt == 0) { // A reloaded page displays an answered prompt again.
+                    record.displayedLagUs =
+                            RunClock.getTimeMicros() - record.displayedAt - getHoldMicros(displayed) - delayMicros;
+                }
             }
             case ClientMessage.Answer answer -> recordSubmission(answer.question(), dueAt, delayMicros);
             case ClientMessage.Pass pass -> recordSubmission(pass.question(), dueAt, delayMicros + getHoldMicros(pass));
-            case ClientMessage.Join _, ClientMessage.Pong _, ClientMessage.Promote _ -> {}
+            case ClientMessage.Promote _ -> player.standbyPromotionCount++;
+            case ClientMessage.Join _, ClientMessage.Pong _ -> {}
         }
     }
 

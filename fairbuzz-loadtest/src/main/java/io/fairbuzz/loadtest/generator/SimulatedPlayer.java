@@ -15,6 +15,7 @@ import io.fairbuzz.loadtest.history.RoundRecord;
 import io.fairbuzz.loadtest.link.DelayedConnection;
 import io.fairbuzz.loadtest.link.DelayedConnector;
 import io.fairbuzz.loadtest.link.PlayerLink;
+import io.fairbuzz.loadtest.workload.Departure;
 import io.fairbuzz.loadtest.workload.Draws;
 import io.fairbuzz.loadtest.workload.PlayerPlan;
 import io.fairbuzz.loadtest.workload.Workload;
@@ -22,9 +23,7 @@ import io.fairbuzz.protocol.host.PlayerGrant;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +37,6 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     /** With this one-way delay, a handshake still counts as slow for {@link StandbyMode#SLOW_LINKS}. */
     private static final long MAX_INITIAL_JOIN_DELAY_MICROS = 110_000;
 
-    /** A proxy that holds new connections too. */
-    private record TotalStall(Predicate<String> isBehindProxy, long endAt) {}
-
     private final PlayerPlan plan;
     private final Draws draws;
     private final Draws.Traits traits;
@@ -49,17 +45,27 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     private final PlayerRecord record = new PlayerRecord();
     private final PlayerRecorder recorder;
     private final PlayerLink link;
-    private final DelayedConnector connector;
+    private final PlayerNetwork network;
+    private final PlayerDepartures departures;
     private final Scheduler ownClock;
-    private final PlayerSession session;
-    private final List<DelayedConnection> connections = new ArrayList<>(1);
-    private final List<TotalStall> totalStalls = new ArrayList<>(0);
+    private final PlayerGrant grant;
+    private final StandbyMode standbyMode;
+    private PlayerSession session;
+    private int reloadCount;
     private volatile @Nullable String endpoint;
     private boolean welcomed;
     private boolean joinCancelled;
 
     SimulatedPlayer(
-            PlayerPlan plan, PlayerGrant grant, Draws draws, PlayerLoop loop, RoomHost room, Progress progress) {
+            PlayerPlan plan,
+            PlayerGrant grant,
+            Draws draws,
+            PlayerLoop loop,
+            RoomHost room,
+            Progress progress,
+            StandbyMode standbyMode) {
+        this.grant = grant;
+        this.standbyMode = standbyMode;
         this.plan = plan;
         this.draws = draws;
         this.traits = draws.drawTraits(plan.key());
@@ -70,12 +76,11 @@ final class SimulatedPlayer implements PlayerListener, Connector {
             room.handleRulingRead(round);
             progress.rulingCount().increment();
         });
-        this.connector = new DelayedConnector(loop.getConnector(), loop, this::drawOneWayMicros, recorder);
+        this.network =
+                new PlayerNetwork(new DelayedConnector(loop.getConnector(), loop, this::drawOneWayMicros, recorder));
+        this.departures = new PlayerDepartures(this, network, recorder, loop);
         this.ownClock = new DriftingClock(loop, RunClock.getTimeMicros(), traits.clockRate(), recorder::postponeHedge);
-        SplittableRandom random = draws.createRandom(Draws.Purpose.SESSION, plan.key(), 0);
-        ClientMessage.Join join =
-                new ClientMessage.Join(grant.token(), HexFormat.of().toHexDigits(random.nextLong()));
-        this.session = new PlayerSession(join, grant.endpoints(), this, ownClock, random, this);
+        this.session = createSession();
         record.playerId = plan.playerId();
         record.playerKey = plan.key();
         record.link = link.getLinkClass().name();
@@ -92,10 +97,6 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     @Nullable
     String getEndpoint() {
         return endpoint;
-    }
-
-    void setStandbyMode(StandbyMode mode) {
-        session.setStandbyMode(mode);
     }
 
     void joinRoom() {
@@ -130,10 +131,14 @@ final class SimulatedPlayer implements PlayerListener, Connector {
                 scheduleIfActive(startAt + draws.workload().getRoundStartMicros(round), this::goSilent);
             }
         }
+        long runEndAt = startAt + draws.workload().getLastWindowEndMicros();
+        for (Departure departure : draws.drawDepartures(plan.key())) {
+            scheduleIfActive(startAt + departure.startMicros(), () -> departures.applyDeparture(departure, runEndAt));
+        }
         for (Workload.LinkEvent event : link.getEvents()) {
             if (event.disconnect()) {
                 scheduleIfActive(startAt + event.startMicros(), () -> {
-                    connections.forEach(DelayedConnection::goSilent);
+                    network.silenceConnections();
                     injectReconnection(Interruption.Cause.SILENT_LOSS);
                 });
             }
@@ -144,10 +149,10 @@ final class SimulatedPlayer implements PlayerListener, Connector {
         Fault fault = proxyFault.fault();
         boolean stalls = fault.action() == Fault.Action.STALL_CLIENTS;
         if (stalls && fault.share() == 1) {
-            totalStalls.add(new TotalStall(isBehindProxy, endAt));
+            network.stallNewConnections(isBehindProxy, endAt);
         }
         SplittableRandom random = draws.createRandom(Draws.Purpose.PROXY_FAULT, plan.key(), proxyFault.index());
-        for (DelayedConnection connection : connections) {
+        for (DelayedConnection connection : network.getConnections()) {
             if (random.nextDouble() < fault.share() && isBehindProxy.test(connection.getEndpoint())) {
                 long nowMicros = loop.getTimeMicros();
                 if (!stalls && !ServiceFaults.includesReset(fault.share())) {
@@ -178,19 +183,21 @@ final class SimulatedPlayer implements PlayerListener, Connector {
                         || (last != null && last.hasReceipt());
         return welcomed
                 && (!expectsRuling || (last != null && last.rulingDeliveredAt != 0))
-                && record.rounds.stream().noneMatch(round -> round.answered && round.reply == null);
+                && record.rounds.stream()
+                        .noneMatch(round -> round.answered && round.reply == null && !round.replyAbandoned);
     }
 
     /** Ends the run for this player: gives up the seat without delay, and records nothing more. */
     void closeSockets() {
         joinCancelled = true;
         session.halt();
-        connections.forEach(connection -> connection.closeSocket(CloseCodes.NORMAL));
+        network.getConnections().forEach(connection -> connection.closeSocket(CloseCodes.NORMAL));
     }
 
     @Override
     public void onWelcome(PlayerSession source, ServerMessage.Welcome welcome) {
         publishEndpoint();
+        departures.handleWelcome();
         if (!welcomed) {
             welcomed = true;
             progress.joinCount().increment();
@@ -202,6 +209,11 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     public void onPrompt(PlayerSession source, ServerMessage.Prompt prompt) {
         Draws.RoundDraw draw = draws.drawRound(plan.key(), prompt.question());
         RoundRecord round = record.getOrCreateRound(prompt.question());
+        if (round.answered) {
+            round.replyAbandoned &= !source.submitAnswer(round.round, round.reportedUs, round.choice);
+            return;
+        }
+        round.newSession |= reloadCount > 0 && round.displayedAt != 0;
         round.displayedAt = loop.getTimeMicros();
         round.elapsedUs = prompt.elapsedMicros();
         round.promptIneligible = !prompt.eligible();
@@ -210,18 +222,24 @@ final class SimulatedPlayer implements PlayerListener, Connector {
             goSilent();
         } else if (!draw.noAnswer() && round.trueReactionUs <= prompt.answerWindowMillis() * 1000L) {
             // The answer is sent even if the ruling comes first, so that an early close shows as a refusal.
-            ownClock.scheduleAfter(draw.reactionMicros(), () -> submitAnswer(round, draw));
+            ownClock.scheduleAfter(draw.reactionMicros(), () -> submitAnswer(source, round, draw));
         }
     }
 
     @Override
     public void onPass(int question) {
-        record.getOrCreateRound(question).inputAt = loop.getTimeMicros();
+        RoundRecord round = record.getOrCreateRound(question);
+        if (round.inputAt == 0) {
+            round.inputAt = loop.getTimeMicros();
+        }
     }
 
     @Override
     public void onRuling(ServerMessage.Ruling ruling) {
-        record.getOrCreateRound(ruling.question()).rulingDeliveredAt = loop.getTimeMicros();
+        RoundRecord round = record.getOrCreateRound(ruling.question());
+        if (round.rulingDeliveredAt == 0) {
+            round.rulingDeliveredAt = loop.getTimeMicros();
+        }
         publishEndpoint();
     }
 
@@ -231,9 +249,9 @@ final class SimulatedPlayer implements PlayerListener, Connector {
         recorder.recordLeave();
     }
 
-    private void submitAnswer(RoundRecord round, Draws.RoundDraw draw) {
+    private void submitAnswer(PlayerSession source, RoundRecord round, Draws.RoundDraw draw) {
         long reportedMicros = draws.workload().reaction().quantizeMicros(distortReaction(round.trueReactionUs));
-        if (!session.submitAnswer(round.round, reportedMicros, draw.choice())) {
+        if (departures.isLocked() || !source.submitAnswer(round.round, reportedMicros, draw.choice())) {
             return;
         }
         round.answered = true;
@@ -242,8 +260,8 @@ final class SimulatedPlayer implements PlayerListener, Connector {
         round.choice = draw.choice();
         progress.answerCount().increment();
         if (draw.duplicate()) {
-            ownClock.scheduleAfter(FIRST_DUPLICATE_MICROS, () -> session.resendSubmission(round.round));
-            ownClock.scheduleAfter(LAST_DUPLICATE_MICROS, () -> session.resendSubmission(round.round));
+            ownClock.scheduleAfter(FIRST_DUPLICATE_MICROS, () -> source.resendSubmission(round.round));
+            ownClock.scheduleAfter(LAST_DUPLICATE_MICROS, () -> source.resendSubmission(round.round));
         }
         if (draw.reconnect()) {
             injectReconnection(Interruption.Cause.CLOSE);
@@ -255,10 +273,7 @@ final class SimulatedPlayer implements PlayerListener, Connector {
             case HONEST -> reactionMicros;
             case UNDER_REPORT, INFLATE_RTT -> reactionMicros / 2;
             case OVER_REPORT ->
-                reactionMicros
-                        + link.getRttMicros(loop.getTimeMicros() - loop.getStartAt())
-                        + link.getLinkClass().jitterMicros()
-                        + OVER_REPORT_MICROS;
+                reactionMicros + getRttMicros() + link.getLinkClass().jitterMicros() + OVER_REPORT_MICROS;
         };
     }
 
@@ -273,38 +288,62 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     @Override
     public Connection openConnection(String url, Connection.Listener listener) {
         if (session.isConnected()) {
-            // A standby or a move is no interruption.
+            // A move is no interruption.
             record.connectionCount++;
         } else {
             recorder.recordConnectionAttempt();
         }
-        connections.removeIf(DelayedConnection::isClosed);
-        connections.add(connector.openConnection(url, listener));
-        totalStalls.removeIf(stall -> stall.endAt() <= loop.getTimeMicros());
-        for (TotalStall stall : totalStalls) {
-            if (stall.isBehindProxy().test(url)) {
-                connections.getLast().stallUntil(stall.endAt());
-            }
-        }
-        return connections.getLast();
+        departures.handleDial();
+        return network.openConnection(
+                url, reloadCount == 0 ? listener : new ReloadedPage(listener, record, loop, traits.clockRate()));
     }
 
-    private void injectReconnection(Interruption.Cause cause) {
+    long getRttMicros() {
+        return link.getRttMicros(loop.getTimeMicros() - loop.getStartAt());
+    }
+
+    void injectReconnection(Interruption.Cause cause) {
         recorder.recordInjectedDisconnect(cause);
         session.reconnect();
     }
 
-    private void goSilent() {
+    /** Ends the player's part in the run, and leaves the connections as they are. */
+    void endPlay() {
         recorder.recordLeave();
         session.halt();
-        connections.forEach(DelayedConnection::goSilent);
+    }
+
+    void goSilent() {
+        endPlay();
+        network.silenceConnections();
+    }
+
+    /** Ends the session before a reload. The next one resends an answer only if its question is still open. */
+    void unloadSession() {
+        session.halt();
+        record.rounds.forEach(round -> round.replyAbandoned |= round.answered && round.reply == null);
+    }
+
+    void startNewSession() {
+        reloadCount++;
+        session = createSession();
+        session.startRejoin();
+    }
+
+    private PlayerSession createSession() {
+        SplittableRandom random = draws.createRandom(Draws.Purpose.SESSION, plan.key(), reloadCount);
+        ClientMessage.Join join =
+                new ClientMessage.Join(grant.token(), HexFormat.of().toHexDigits(random.nextLong()));
+        PlayerSession created = new PlayerSession(join, grant.endpoints(), this, ownClock, random, this);
+        created.setStandbyMode(standbyMode);
+        return created;
     }
 
     private boolean isActive() {
         return record.joinStartedAt != 0 && record.leftAt == 0 && !joinCancelled;
     }
 
-    private void scheduleIfActive(long dueAt, Runnable task) {
+    void scheduleIfActive(long dueAt, Runnable task) {
         loop.scheduleAt(dueAt, () -> {
             if (isActive()) {
                 task.run();

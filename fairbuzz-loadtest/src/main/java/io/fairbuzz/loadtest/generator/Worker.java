@@ -101,8 +101,13 @@ final class Worker implements AutoCloseable {
             for (int index = 0; index < room.plans().size(); index++) {
                 PlayerLoop loop = loops.get(playerCount++ / PLAYERS_PER_BLOCK % loops.size());
                 SimulatedPlayer player = new SimulatedPlayer(
-                        room.plans().get(index), room.grants().get(index), draws, loop, room.host(), progress);
-                player.setStandbyMode(options.standbyMode());
+                        room.plans().get(index),
+                        room.grants().get(index),
+                        draws,
+                        loop,
+                        room.host(),
+                        progress,
+                        options.standbyMode());
                 players.add(player);
                 room.host().getHistory().players.add(player.getRecord());
                 loop.addPlayer(player);
@@ -142,13 +147,10 @@ final class Worker implements AutoCloseable {
                 System.gc();
             }
         }
-        long lastWindowEndMicros = workload.getRoundStartMicros(workload.roundCount())
-                + workload.promptSpreadMicros()
-                + workload.question().windowMicros();
         long endAt = startAt
                 + workload.joinEvents().stream()
                         .mapToLong(event -> event.startMicros() + event.durationMicros())
-                        .reduce(lastWindowEndMicros, Math::max);
+                        .reduce(workload.getLastWindowEndMicros(), Math::max);
         sleepUntil(endAt + POLL_INTERVAL_MILLIS * 1000);
         visitPlayers(SimulatedPlayer::cancelJoin);
         BooleanSupplier isSettled =

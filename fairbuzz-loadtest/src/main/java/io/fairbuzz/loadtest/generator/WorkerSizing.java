@@ -1,6 +1,8 @@
 package io.fairbuzz.loadtest.generator;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.fairbuzz.client.player.StandbyMode;
+import io.fairbuzz.loadtest.workload.Departure;
 import io.fairbuzz.loadtest.workload.Population;
 import io.fairbuzz.loadtest.workload.Workload;
 import java.lang.management.ManagementFactory;
@@ -10,8 +12,8 @@ import java.util.List;
 public final class WorkerSizing {
     private static final int MAX_SOCKETS_PER_WORKER = 16_000;
 
-    /** A lost player dials its gateway, one fallback, three replicas and three control members at once. */
-    private static final int SOCKETS_PER_PLAYER_UNDER_FAULTS = 8;
+    /** A lost player also dials one fallback, three replicas and three control members at once. */
+    private static final int EXTRA_SOCKETS_PER_PLAYER_UNDER_FAULTS = 7;
 
     private static final long BASE_HEAP_BYTES = 192L << 20;
     private static final long HEAP_BYTES_PER_PLAYER = 48_000;
@@ -28,15 +30,29 @@ public final class WorkerSizing {
 
     /** Leaves a fifth of the open-file limit unused. Players hedge under overload and faults, and a disconnect
      * leaves a socket open. */
-    public static int computeWorkerCount(Workload workload) {
-        double socketsPerPlayer = (workload.faults().isEmpty() ? 2 : SOCKETS_PER_PLAYER_UNDER_FAULTS)
+    public static int computeWorkerCount(Workload workload, StandbyMode standbyMode) {
+        double socketsPerPlayer = countConnectionsPerPlayer(standbyMode)
+                + (workload.faults().isEmpty() ? 1 : EXTRA_SOCKETS_PER_PLAYER_UNDER_FAULTS)
+                + workload.roundCount() * countAbandonedSocketsPerRound(workload, standbyMode)
                 + workload.linkEvents().stream()
                         .filter(Workload.LinkEvent::disconnect)
                         .mapToDouble(event -> event.share()
-                                * workload.links().get(event.linkIndex()).share())
+                                * workload.links().get(event.linkIndex()).share()
+                                * countConnectionsPerPlayer(standbyMode))
                         .sum();
         double capacity = Math.min(MAX_SOCKETS_PER_WORKER, 0.8 * getOpenFileLimit());
         return Math.max(1, (int) Math.ceil(Population.countPeakPlayers(workload) * socketsPerPlayer / capacity));
+    }
+
+    /** Returns the most connections that a player keeps without a fault. */
+    public static int countConnectionsPerPlayer(StandbyMode standbyMode) {
+        return standbyMode == StandbyMode.OFF ? 1 : 2;
+    }
+
+    private static double countAbandonedSocketsPerRound(Workload workload, StandbyMode standbyMode) {
+        return countConnectionsPerPlayer(standbyMode)
+                * (workload.departureShares().getOrDefault(Departure.Kind.LOCK, 0.0)
+                        + workload.departureShares().getOrDefault(Departure.Kind.NETWORK_CHANGE, 0.0));
     }
 
     /** The young generation holds the garbage of a round; {@link Worker} collects it between rounds. */

@@ -35,8 +35,14 @@ public final class PlayerRecord {
     /** The number of joins that the server refused explicitly because it was overloaded. */
     public int seatRefusalCount;
 
-    /** The number of connection attempts, including the first. */
+    /** The number of connection attempts, including the first, and without those for a standby. */
     public int connectionCount;
+
+    public int standbyDialCount;
+    public int standbyPromotionCount;
+
+    /** The number of the workload's {@code departures} that were applied to this player. */
+    public int departureCount;
 
     /** How often, from round 1 on, a due hedge was postponed because of the generator's own read backlog. */
     public int postponedHedgeCount;

@@ -4,6 +4,7 @@ import io.fairbuzz.client.player.Connection;
 import io.fairbuzz.client.player.Scheduler;
 import io.fairbuzz.client.player.WebSocketConnection;
 import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     private final String endpoint;
     private @Nullable Connection socket;
     private @Nullable ClientMessage deferredMessage;
+    private @Nullable String closeReason;
     private long deferredDelayMicros;
     private long uplinkDueMicros = Long.MIN_VALUE;
     private long downlinkDueMicros = Long.MIN_VALUE;
@@ -29,6 +31,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     private long peakSetupRttMicros;
     private long backdateMicros;
     private boolean socketOpen;
+    private boolean welcomed;
     private boolean closed;
     private boolean silent;
 
@@ -68,6 +71,23 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         return closed && !silent;
     }
 
+    /** Returns whether the connection has read its welcome, and has neither ended nor fallen silent. */
+    public boolean isJoined() {
+        return welcomed && !closed && !silent;
+    }
+
+    /** Sends what the browser SDK sends when its page is closed or reloaded. */
+    public void closeForUnload() {
+        if (closed) {
+            return;
+        }
+        if (welcomed) {
+            sendMessage(new ClientMessage.Pong(0, true));
+        }
+        closeReason = CloseCodes.UNLOAD_REASON;
+        close(CloseCodes.SESSION_ENDED);
+    }
+
     /** Loses every frame in flight and every later event in both directions. The socket stays open and unread. */
     public void goSilent() {
         silent = true;
@@ -80,7 +100,9 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     public void closeSocket(int closeCode) {
         closed = true;
         socketOpen = false;
-        if (socket != null) {
+        if (closeReason != null && socket instanceof WebSocketConnection webSocket) {
+            webSocket.close(closeCode, closeReason);
+        } else if (socket != null) {
             socket.close(closeCode);
         }
     }
@@ -191,6 +213,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         long arrivalMicros = scheduler.getTimeMicros() - backdateMicros;
         long dueMicros = advanceDownlink(arrivalMicros);
         if (message instanceof ServerMessage.Welcome) {
+            welcomed = true;
             joinDelayMicros += dueMicros - arrivalMicros;
         }
         link.observer().onRead(this, message, dueMicros - arrivalMicros);
@@ -274,6 +297,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     }
 
     private void writeClose(int closeCode) {
+        writeDeferredMessage(false);
         if (stalledEvents != null) {
             stalledEvents.add(() -> writeClose(closeCode));
         } else if (!silent) {

@@ -74,7 +74,7 @@ final class QuestionMeasures {
 
     private void addInput(PlayerRecord player, long firstRulingReadAt) {
         RoundRecord record = player.findRound(question.round);
-        if (record != null) {
+        if (record != null && !wasAbsent(player, firstRulingReadAt)) {
             records.add(record);
         }
         boolean awaited = (record == null || record.displayedAt == 0)
@@ -93,12 +93,27 @@ final class QuestionMeasures {
         // No server may wait for an input that is delayed beyond max_link_delay.
         if (record != null
                 && record.writtenAt != 0
-                && record.promptDelayUs + record.uplinkDelayUs <= room.maxLinkDelayUs) {
+                && record.promptDelayUs + record.uplinkDelayUs <= room.maxLinkDelayUs
+                && (player.departureCount == 0 || isTimely(record, firstRulingReadAt))) {
             oracleCloseAt = Math.max(oracleCloseAt, computeEarliestSendAt(player, record) + record.uplinkDelayUs);
             if (player.honesty == Honesty.HONEST) {
                 lastHonestInputAt = Math.max(lastHonestInputAt, record.inputAt);
             }
         }
+    }
+
+    /** A player whose phone was locked during the question or its ruling has waited for nothing. */
+    private boolean wasAbsent(PlayerRecord player, long firstRulingReadAt) {
+        return player.interruptions.stream()
+                .anyMatch(interruption -> interruption.cause() == Interruption.Cause.ABSENCE
+                        && interruption.computeOverlapMicros(question.sentAt, firstRulingReadAt) > 0);
+    }
+
+    /** A departure delays an input beyond its link delay. If that input counted, it would shorten the room's wait. */
+    private boolean isTimely(RoundRecord record, long firstRulingReadAt) {
+        long reactionMicros = record.inputAt - record.displayedAt + record.elapsedUs;
+        return record.writtenAt <= firstRulingReadAt
+                && record.writtenAt - question.sentAt - reactionMicros <= room.maxLinkDelayUs;
     }
 
     /** An input cannot be sent before the injected part of a reconnection that preceded its first write. */

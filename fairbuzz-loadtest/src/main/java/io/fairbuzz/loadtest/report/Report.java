@@ -1,6 +1,7 @@
 package io.fairbuzz.loadtest.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fairbuzz.loadtest.check.Findings;
 import io.fairbuzz.loadtest.check.Violation;
@@ -38,7 +39,7 @@ public record Report(ObjectNode json) {
                         && json.path("postponed_hedges").asLong() == 0);
         json.put("peak_answers_per_300ms", computePeakCount(summary, Long.MIN_VALUE, Long.MAX_VALUE));
         putUsage(json, usage, summary.findings.sumCounts(Findings.Counter.ANSWERS));
-        json.set("faults", HostJson.MAPPER.valueToTree(faults));
+        putFaults(json, summary, faults);
         for (int round = 1; round <= workload.roundCount(); round++) {
             ObjectNode roundJson = json.withArrayProperty("rounds").addObject().put("round", round);
             for (Latency latency : Latency.values()) {
@@ -63,20 +64,16 @@ public record Report(ObjectNode json) {
         lines.add("%-30s%10s%10s%10s%10s".formatted("", "mean", "p50", "p99", "max"));
         for (Latency latency : Latency.values()) {
             String name = formatName(latency) + "_ms";
-            JsonNode values = json.path(name);
-            if (values.path("count").asLong() > 0) {
-                lines.add(String.format(
-                        Locale.ROOT,
-                        "%-30s%10.1f%10.1f%10.1f%10.1f",
-                        name,
-                        values.path("mean").asDouble(),
-                        values.path("p50").asDouble(),
-                        values.path("p99").asDouble(),
-                        values.path("max").asDouble()));
-            }
+            addLatencyLine(lines, name, json.path(name));
         }
-        lines.add(formatFields(
-                "rulings", "answers", "peak_answers_per_300ms", "reconnections", "postponed_hedges", "refusals"));
+        for (JsonNode event : json.path("faults")) {
+            int round = event.at("/fault/round").asInt();
+            lines.add("ruling_wait_ms with " + event.at("/fault/action").asText() + " of " + event.path("node_ids"));
+            addLatencyLine(lines, "  round " + round, json.at("/rounds/" + (round - 1) + "/ruling_wait_ms"));
+            addLatencyLine(lines, "  rooms of those primaries", event.path("ruling_wait_ms"));
+        }
+        lines.add(formatFields("rulings", "answers", "peak_answers_per_300ms", "postponed_hedges", "refusals"));
+        lines.add(formatFields("departures", "reconnections", "standby_dials", "standby_promotions"));
         lines.add(formatFields(
                 "honest_winners",
                 "honest_winners_flagged",
@@ -111,6 +108,19 @@ public record Report(ObjectNode json) {
         return lines;
     }
 
+    private static void addLatencyLine(List<String> lines, String label, JsonNode values) {
+        if (values.path("count").asLong() > 0) {
+            lines.add(String.format(
+                    Locale.ROOT,
+                    "%-30s%10.1f%10.1f%10.1f%10.1f",
+                    label,
+                    values.path("mean").asDouble(),
+                    values.path("p50").asDouble(),
+                    values.path("p99").asDouble(),
+                    values.path("max").asDouble()));
+        }
+    }
+
     private String formatFields(String... names) {
         List<String> fields = new ArrayList<>();
         for (String name : names) {
@@ -143,6 +153,20 @@ public record Report(ObjectNode json) {
             for (Findings.Counter counter : Findings.Counter.values()) {
                 linkJson.put(formatName(counter), findings.getCount(link.name(), counter));
             }
+        }
+    }
+
+    /** Each fault has the waits, in its round, of the rooms whose primary it hit. */
+    private static void putFaults(ObjectNode json, Summary summary, List<FaultEvent> faults) {
+        ArrayNode faultsJson = json.putArray("faults");
+        for (FaultEvent event : faults) {
+            Distribution waits = new Distribution();
+            event.nodeIds()
+                    .forEach(nodeId ->
+                            waits.addDistribution(summary.getWaits(event.fault().round(), nodeId)));
+            ObjectNode faultJson = HostJson.MAPPER.valueToTree(event);
+            putLatency(faultJson, Latency.RULING_WAIT, waits);
+            faultsJson.add(faultJson);
         }
     }
 

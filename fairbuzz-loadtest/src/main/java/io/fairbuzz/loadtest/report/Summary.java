@@ -19,6 +19,9 @@ public final class Summary {
     /** By round. */
     public Map<Integer, Map<Latency, Distribution>> latencies = new TreeMap<>();
 
+    /** {@link Latency#RULING_WAIT} by round and by the room's first primary, for the rounds with a fault. */
+    public Map<Integer, Map<String, Distribution>> waitsByPrimary = new TreeMap<>();
+
     /** The number of answers first written in each millisecond since the epoch. */
     public NavigableMap<Long, Integer> answerCounts = new TreeMap<>();
 
@@ -33,6 +36,11 @@ public final class Summary {
             measures.getLatencies()
                     .forEach((latency, values) ->
                             values.forEach(getDistribution(question.round, latency)::recordMicros));
+            if (workload.faults().stream().anyMatch(fault -> fault.round() == question.round)) {
+                measures.getLatencies()
+                        .getOrDefault(Latency.RULING_WAIT, List.of())
+                        .forEach(getWaits(question.round, room.primary)::recordMicros);
+            }
             measures.streamAnswerWriteTimes().forEach(time -> answerCounts.merge(time / 1000, 1, Integer::sum));
             roomRows.add(measures.formatRow());
         }
@@ -50,8 +58,16 @@ public final class Summary {
         findings.addFindings(other.findings);
         other.latencies.forEach((round, byLatency) -> byLatency.forEach(
                 (latency, values) -> getDistribution(round, latency).addDistribution(values)));
+        other.waitsByPrimary.forEach((round, byPrimary) ->
+                byPrimary.forEach((primary, values) -> getWaits(round, primary).addDistribution(values)));
         other.answerCounts.forEach((millis, count) -> answerCounts.merge(millis, count, Integer::sum));
         roomRows.addAll(other.roomRows);
+    }
+
+    Distribution getWaits(int round, String primary) {
+        return waitsByPrimary
+                .computeIfAbsent(round, _ -> new TreeMap<>())
+                .computeIfAbsent(primary, _ -> new Distribution());
     }
 
     Distribution getDistribution(int round, Latency latency) {

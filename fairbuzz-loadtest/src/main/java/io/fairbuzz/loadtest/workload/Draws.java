@@ -1,7 +1,9 @@
 package io.fairbuzz.loadtest.workload;
 
 import io.fairbuzz.loadtest.workload.Workload.Behaviors;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,8 @@ public record Draws(Workload workload) {
         LINK_EVENT,
         PROXY_FAULT,
         JUDGEMENT,
-        SESSION
+        SESSION,
+        DEPARTURE
     }
 
     public enum Honesty {
@@ -77,6 +80,24 @@ public record Draws(Workload workload) {
                 random.nextDouble() < behaviors.duplicate());
     }
 
+    /** Returns at most one departure for each round, in order. None starts after the last answer window. */
+    public List<Departure> drawDepartures(long playerKey) {
+        List<Departure> departures = new ArrayList<>(0);
+        for (int round = 1;
+                round <= workload.roundCount() && !workload.departureShares().isEmpty();
+                round++) {
+            SplittableRandom random = createRandom(Purpose.DEPARTURE, playerKey, round);
+            Departure.Kind kind = selectDepartureKind(random.nextDouble());
+            long startMicros = workload.getRoundStartMicros(round)
+                    - workload.getDepartureLeadMicros()
+                    + random.nextLong(workload.roundIntervalMicros());
+            if (kind != null && startMicros < workload.getLastWindowEndMicros()) {
+                departures.add(new Departure(kind, startMicros, kind.drawDurationMicros(random), random.nextDouble()));
+            }
+        }
+        return departures;
+    }
+
     /** Returns the time at which room {@code roomIndex} opens the question of {@code round}. */
     public long drawQuestionMicros(int roomIndex, int round) {
         return workload.getRoundStartMicros(round)
@@ -90,6 +111,18 @@ public record Draws(Workload workload) {
             return null;
         }
         return random.nextBoolean() && !choices.isEmpty() ? choices.get(random.nextInt(choices.size())) : "incorrect";
+    }
+
+    private Departure.@Nullable Kind selectDepartureKind(double draw) {
+        double shareSum = 0;
+        for (Map.Entry<Departure.Kind, Double> entry :
+                workload.departureShares().entrySet()) {
+            shareSum += entry.getValue();
+            if (draw < shareSum) {
+                return entry.getKey();
+            }
+        }
+        return null;
     }
 
     private Honesty selectHonesty(double draw) {

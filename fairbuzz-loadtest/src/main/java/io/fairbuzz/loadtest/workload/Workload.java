@@ -2,6 +2,7 @@ package io.fairbuzz.loadtest.workload;
 
 import io.fairbuzz.loadtest.faults.Fault;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A validated workload. {@link WorkloadFile} reads it. Rounds count from 1, and time 0 is the start of round 1. */
@@ -19,6 +20,7 @@ public record Workload(
         List<LinkClass> links,
         double clockDriftPpm,
         Behaviors behaviors,
+        Map<Departure.Kind, Double> departureShares,
         double churnPerRound,
         double judgementShare,
         Host host,
@@ -28,6 +30,15 @@ public record Workload(
 
     public long getRoundStartMicros(int round) {
         return (round - 1) * roundIntervalMicros;
+    }
+
+    public long getLastWindowEndMicros() {
+        return getRoundStartMicros(roundCount) + promptSpreadMicros + question.windowMicros();
+    }
+
+    /** The departures of a round begin half an interval before it, so that round 1 meets as many as the others. */
+    public long getDepartureLeadMicros() {
+        return departureShares.isEmpty() ? 0 : roundIntervalMicros / 2;
     }
 
     public Workload withFaults(List<Fault> newFaults) {
@@ -45,6 +56,7 @@ public record Workload(
                 links,
                 clockDriftPpm,
                 behaviors,
+                departureShares,
                 churnPerRound,
                 judgementShare,
                 host,

@@ -19,7 +19,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
@@ -57,6 +60,7 @@ public final class WorkloadFile {
                 "links",
                 "clock_drift_ppm",
                 "behaviors",
+                "departures",
                 "churn_per_round",
                 "judgement_share",
                 "host",
@@ -119,6 +123,7 @@ public final class WorkloadFile {
                 links,
                 root.getOptionalNumber("clock_drift_ppm", 0, 500_000),
                 parseBehaviors(root.getObject("behaviors")),
+                parseDepartureShares(root.getObject("departures")),
                 root.getOptionalNumber("churn_per_round", 0, 1),
                 root.getOptionalNumber("judgement_share", 0, 1),
                 parseHost(root.getObject("host").allowOnly("batch_size", "long_poll")),
@@ -250,6 +255,23 @@ public final class WorkloadFile {
                             + dishonestShare);
         }
         return behaviors;
+    }
+
+    private static Map<Departure.Kind, Double> parseDepartureShares(JsonFields fields) {
+        fields.allowOnly(Arrays.stream(Departure.Kind.values())
+                .map(Departure.Kind::getJsonName)
+                .toArray(String[]::new));
+        Map<Departure.Kind, Double> shares = new EnumMap<>(Departure.Kind.class);
+        for (Departure.Kind kind : Departure.Kind.values()) {
+            if (fields.hasField(kind.getJsonName())) {
+                shares.put(kind, fields.getNumber(kind.getJsonName(), 0, 1));
+            }
+        }
+        double shareSum = shares.values().stream().reduce(0.0, Double::sum);
+        if (shareSum > 1 + SHARE_TOLERANCE) {
+            throw new IllegalArgumentException("departures must add up to at most 1, but add up to " + shareSum);
+        }
+        return Collections.unmodifiableMap(shares);
     }
 
     private List<JsonFields> listEvents(String name) {

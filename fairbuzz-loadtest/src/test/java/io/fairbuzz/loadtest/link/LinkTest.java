@@ -55,6 +55,17 @@ class LinkTest implements Connection, Connection.Listener, LinkObserver {
     }
 
     @Test
+    void unloadIsAnnouncedAndThenEndsTheSession() {
+        DelayedConnection connection = openConnection();
+        connection.onMessage(new ServerMessage.Welcome("r", "p", List.of()));
+        advanceMillis(10);
+        events.clear();
+        connection.closeForUnload();
+        advanceMillis(100);
+        assertThat(events).containsExactly("80 Pong[id=0, unloading=true]", "81 close 4005");
+    }
+
+    @Test
     void controlPongCostsARoundTripAndFollowsEarlierFrames() {
         DelayedConnection connection = openConnection();
         connection.onControlPing(() -> events.add(nowMillis + " pong"));

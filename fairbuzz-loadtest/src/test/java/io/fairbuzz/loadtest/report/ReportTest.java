@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fairbuzz.loadtest.faults.FaultEvent;
 import io.fairbuzz.loadtest.history.RoomFixture;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,6 +76,30 @@ class ReportTest {
         JsonNode report = mergeWorkers("'rooms': 2", new RoomFixture().room, START_AT);
         assertThat(report.path("postponed_hedges").asInt()).isEqualTo(2);
         assertThat(report.path("latencies_valid").asBoolean()).isFalse();
+    }
+
+    @Test
+    void inputAfterTheRulingByADepartedPlayerDoesNotShortenTheWait() throws IOException {
+        fixture.getPlayer("a").departureCount = 1;
+        fixture.getRound("a").inputAt = START_AT + 2_000_000;
+        fixture.getRound("a").writtenAt = START_AT + 2_450_000;
+        JsonNode report = mergeWorkers("'rooms': 2", new RoomHistory(), START_AT);
+        assertThat(report.at("/ruling_wait_ms/p50").asDouble()).isGreaterThan(467);
+        assertThat(report.path("departures").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void faultHasTheWaitsOfTheRoomsWhosePrimaryItHit() throws IOException {
+        fixture.room.primary = "n2";
+        Workload workload = createWorkload(
+                "'rooms': 2, 'faults': [{'round': 1, 'action': 'kill', 'target': 'primary', 'duration_ms': 1}]");
+        OutputDirectory output = new OutputDirectory(directory, workload, 1);
+        output.writeWorkerResults(0, START_AT, List.of(fixture.room, new RoomFixture().room));
+        JsonNode report = output.mergeResults(
+                        null, List.of(new FaultEvent(workload.faults().getFirst(), List.of("n2"), 0)))
+                .json();
+        assertThat(report.at("/rounds/0/ruling_wait_ms/count").asInt()).isEqualTo(6);
+        assertThat(report.at("/faults/0/ruling_wait_ms/count").asInt()).isEqualTo(3);
     }
 
     @Test

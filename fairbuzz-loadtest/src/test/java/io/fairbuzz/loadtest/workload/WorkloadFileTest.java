@@ -24,6 +24,8 @@ class WorkloadFileTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             'player': 3 | unknown field player;
             'behaviors': {'vanishes': 0.1} | unknown field behaviors.vanishes
+            'departures': {'locks': 0.1} | unknown field departures.locks
+            'departures': {'lock': 0.6, 'crash': 0.6} | departures must add up to at most 1
             'question': {'window': 5} | unknown field question.window
             'room_size': {'distribution': 'uniform', 'max': 5} | unknown field room_size.max
             'links': [{'name': 'a', 'share': 1, 'rtt_ms': 1, 'handoff': {'rtt': 1}}] | unknown field links[0].handoff.rtt
