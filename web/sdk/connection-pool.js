@@ -1,6 +1,17 @@
-import { Connection } from './connection.js';
+import {
+  CLOSE_CODE_LEAVE,
+  CLOSE_CODE_REPLACED,
+  CLOSE_CODE_SESSION_ENDED,
+  CLOSE_CODE_SURPLUS,
+  CLOSE_CODE_TOO_LARGE,
+  CLOSE_CODE_TRY_NEXT_ENDPOINT,
+  CLOSE_CODE_UNAUTHORIZED,
+} from './close-codes.js';
+import { ATTEMPT_TIMEOUT_MS, Connection } from './connection.js';
 import { EndpointProber } from './endpoint-prober.js';
 import { watchNetworkChanges } from './network-changes.js';
+import { Standby } from './standby.js';
+/** @import { ConnectionListener } from './connection.js' */
 /** @import { EndpointList } from './endpoint-list.js' */
 /** @import { ClientMessage, Join, ServerMessage, Welcome } from './messages.js' */
 
@@ -11,8 +22,6 @@ const MIN_PROOF_INTERVAL_MS = 1000;
 const PREFERRED_ATTEMPT_MS = 4000;
 /** Every endpoint is dialed within this time, however many there are. The server's reconnect allowance includes it. */
 const STAGGER_SPAN_MS = 1000;
-/** An attempt without a welcome is replaced after this long, which bounds the backoff of TCP's retransmissions. */
-const ATTEMPT_TIMEOUT_MS = 8000;
 /**
  * A node that has completed the handshake is probably waiting for an election, which other attempts would only slow.
  * A fast link joins over 2 s sooner than the reconnect allowance assumes, which covers this further delay.
@@ -26,17 +35,8 @@ const PARALLEL_ATTEMPT_INTERVAL_MS = 300;
 const PARALLEL_SPAN_MS = MAX_PARALLEL_ATTEMPT_COUNT * PARALLEL_ATTEMPT_INTERVAL_MS;
 const REPLY_TIMEOUT_MS = 1500;
 const MAX_REPLY_TIMEOUT_DOUBLINGS = 3;
-const STANDBY_INTERVAL_MS = 5000;
 const SLOW_HANDSHAKE_MS = 600;
 
-const CLOSE_CODE_LEAVE = 1000;
-const CLOSE_CODE_TOO_LARGE = 1009;
-const CLOSE_CODE_SURPLUS = 4000;
-const CLOSE_CODE_UNAUTHORIZED = 4001;
-const CLOSE_CODE_TRY_NEXT_ENDPOINT = 4002;
-const CLOSE_CODE_REPLACED = 4003;
-/** Unlike the browser's own 1001, no proxy sends it. */
-const CLOSE_CODE_SESSION_ENDED = 4005;
 const REMOVAL_REASONS = ['removed', 'banned', 'room_closed'];
 
 /** @typedef {'left' | 'closed' | 'replaced' | 'unauthorized' | 'removed'} FinalState */
@@ -49,18 +49,20 @@ const REMOVAL_REASONS = ['removed', 'banned', 'room_closed'];
  * @property {() => boolean} isReplaced Whether a newer session of this player is known to exist.
  * @property {() => boolean} isSettled Whether no question is open and no answer awaits its reply.
  * @property {(message: ServerMessage, connection: Connection) => void} onMessage
+ * @property {() => void} onPromotion The new main connection has not been sent the submissions that await a reply.
  * @property {(state: ConnectionState) => void} onStateChange
  */
 
-/** The connections of one session. Implements the policy of scenarios/reconnect/README.md. */
+/** The main connections of one session, and its standby. Implements the policy of scenarios/reconnect/README.md. */
 export class ConnectionPool {
   /** @type {ConnectionState} */
   state = 'connecting';
   isStopped = false;
   closeReason = '';
-  /** @type {Connection[]} Oldest first. Replaced, not mutated, so a loop may discard its elements. */
+  /** @type {Connection[]} The main connections, oldest first. Replaced, not mutated, so a loop may discard its elements. */
   #connections = [];
   #endpoints;
+  #standby;
   #standbyMode;
   #listener;
   #prober = new EndpointProber();
@@ -69,14 +71,13 @@ export class ConnectionPool {
   #isRecovering = false;
   /** Until this time, the first attempt of a first join or a move is the only one, unless a connection fails. */
   #preferredUntilMs;
-  /** A single endpoint may be a load balancer, behind which only a new attempt reaches another node. */
-  #singleEndpointTimeoutMs = ATTEMPT_TIMEOUT_MS;
+  /** Behind a load balancer, only a new attempt reaches another node. */
+  #balancerTimeoutMs = ATTEMPT_TIMEOUT_MS;
   #lastHandshakeMs = 0;
   /** False until a handshake or a refusal has been measured. */
   #isFastLink = false;
   #staggerEndMs = 0;
   #nextDialAtMs = -Infinity;
-  #nextStandbyAtMs = -Infinity;
   #lastCheckAtMs = performance.now();
   #checkTimer = setInterval(() => {
     this.#applyPolicy();
@@ -86,6 +87,13 @@ export class ConnectionPool {
   #dialTimer;
   /** @type {(() => boolean) | undefined} */
   #isSuspended;
+  /** @type {ConnectionListener} */
+  #connectionListener = {
+    getReplyTimeoutMs: () => this.#getReplyTimeoutMs(),
+    onOpen: (connection) => this.#handleOpen(connection),
+    onMessage: (connection, message) => this.#handleMessage(connection, message),
+    onClose: (connection, code, reason) => this.#handleClose(connection, code, reason),
+  };
 
   /**
    * @param {EndpointList} endpoints
@@ -98,6 +106,18 @@ export class ConnectionPool {
     this.#endpoints = endpoints;
     this.#standbyMode = standbyMode;
     this.#listener = listener;
+    this.#standby = new Standby(endpoints, {
+      createJoin: listener.createJoin,
+      getReplyTimeoutMs: () => this.#getReplyTimeoutMs(),
+      isSettled: listener.isSettled,
+      isOverdue: (connection) => this.#isOverdue(connection),
+      onMessage: (message, connection) => {
+        if (message.type !== 'welcome') listener.onMessage(message, connection);
+        this.#applyPolicy();
+      },
+      // A token that has expired since the main connection's join does not end the session.
+      onClose: (code) => code === CLOSE_CODE_REPLACED && this.stop('replaced'),
+    });
     watchNetworkChanges(() => this.#reconnect(), this.#abortController.signal);
     // Firefox closes with 1001 before `pagehide`. Nodes of 0.3.0 would answer a new frame type with an error.
     globalThis.addEventListener?.('beforeunload', () => this.send({ type: 'pong', id: 0, unloading: true }), {
@@ -111,13 +131,15 @@ export class ConnectionPool {
   }
 
   /**
-   * Sends `message` on every welcomed connection, which may be none. The server deduplicates.
+   * Sends `message` on every welcomed main connection, which may be none, and on a standby that it concerns. The server
+   * deduplicates.
    * @param {ClientMessage} message
    */
   send(message) {
     for (const connection of this.#connections) {
       if (connection.isWelcomed) connection.send(message);
     }
+    this.#standby.sendIfRelevant(message);
   }
 
   /** @param {FinalState} state */
@@ -127,7 +149,7 @@ export class ConnectionPool {
     clearInterval(this.#checkTimer);
     clearTimeout(this.#dialTimer);
     this.#abortController.abort();
-    this.#closeConnections(() => true, state === 'left' ? CLOSE_CODE_LEAVE : CLOSE_CODE_SESSION_ENDED);
+    this.#closeAllConnections(state === 'left' ? CLOSE_CODE_LEAVE : CLOSE_CODE_SESSION_ENDED);
     this.#setState(state);
   }
 
@@ -141,13 +163,22 @@ export class ConnectionPool {
   }
 
   #closeForUnload() {
-    this.#closeConnections(() => true, CLOSE_CODE_SESSION_ENDED, 'unload');
+    this.#closeAllConnections(CLOSE_CODE_SESSION_ENDED, 'unload');
+  }
+
+  /**
+   * @param {number} code
+   * @param {string} [reason]
+   */
+  #closeAllConnections(code, reason) {
+    this.#closeConnections(() => true, code, reason);
+    this.#standby.close(code, reason);
   }
 
   #reconnect() {
     const [current] = this.#listHealthyConnections();
     if (current) this.#endpoints.moveToFront(current.endpoint);
-    this.#closeConnections(() => true);
+    this.#closeAllConnections(CLOSE_CODE_SURPLUS);
     this.#endpoints.clearBackoffs();
     this.#prober = new EndpointProber();
     this.#handleLoss();
@@ -158,21 +189,49 @@ export class ConnectionPool {
     if (this.state === 'connecting' && this.#listener.isReplaced()) this.stop('replaced');
     if (this.isStopped) return;
     if (!this.#isSuspended?.()) this.#isSuspended = undefined;
-    const healthyCount = this.#listHealthyConnections().length;
-    if (healthyCount === 0 && !this.#isRecovering) {
-      this.#isRecovering = true;
-      this.#staggerEndMs = Infinity;
-      for (const { endpoint } of this.#connections) this.#endpoints.moveToEnd(endpoint);
-    }
+    const healthyConnections = this.#listHealthyConnections();
+    if (healthyConnections.length === 0 && !this.#isRecovering) this.#startRecovery();
     this.#closeExpiredConnections();
-    if (this.#isRecovering || (healthyCount === 1 && this.#usesStandby())) this.#dialDueEndpoint();
+    if (this.#isRecovering) this.#continueRecovery();
+    else if (!this.#usesStandby()) this.#standby.close(CLOSE_CODE_SURPLUS);
+    else if (healthyConnections.length === 1) this.#standby.applyPolicy(healthyConnections[0]);
     if (this.isStopped) return;
 
-    if (this.#connections.some((connection) => connection.isWelcomed && !this.#isOverdue(connection))) {
+    if (this.#connections.some((connection) => this.#isResponsive(connection))) {
       this.#setState('connected');
     } else if (this.state === 'connected') {
       this.#setState('reconnecting');
     }
+  }
+
+  #startRecovery() {
+    this.#isRecovering = true;
+    this.#staggerEndMs = Infinity;
+    this.#standby.cancelHandshake();
+    for (const { endpoint } of this.#connections) this.#endpoints.moveToEnd(endpoint);
+    if (!this.#connections.some(({ isMoving }) => isMoving)) this.#endpoints.preferReachableUrls();
+  }
+
+  /** Promotes the standby and dials, as far as each is due. */
+  #continueRecovery() {
+    const standby = this.#standby.connection;
+    if (standby && !this.#connections.some((connection) => this.#isResponsive(connection))) {
+      // On a fast link, the promotion counts as the first dial. A slow link has no time to await its welcome.
+      if (this.#isHealthy(standby) && this.#isFastLink && this.#staggerEndMs === Infinity) {
+        this.#nextDialAtMs = this.#staggerEndMs = performance.now() + STAGGER_SPAN_MS;
+      }
+      this.#promoteStandby(standby);
+    }
+    this.#dialDueEndpoint();
+  }
+
+  /** @param {Connection} standby */
+  #promoteStandby(standby) {
+    this.#standby.releaseConnection();
+    this.#clearPings();
+    this.#connections = [...this.#connections, standby];
+    standby.promote(this.#connectionListener);
+    this.#listener.onPromotion();
   }
 
   /**
@@ -180,18 +239,19 @@ export class ConnectionPool {
    * question, because the gateway that sent the prompt has the tightest bound on the answer.
    */
   #closeExpiredConnections() {
-    const nextTimeoutMs = 2 * this.#getAttemptTimeoutMs();
+    const nextTimeoutMs = 2 * Math.min(ATTEMPT_TIMEOUT_MS, this.#balancerTimeoutMs);
     for (const connection of this.#connections.filter((candidate) => this.#isOverdue(candidate))) {
       this.#preferredUntilMs = -Infinity;
       if (connection.isWelcomed) continue;
-      this.#singleEndpointTimeoutMs = nextTimeoutMs;
+      this.#balancerTimeoutMs = nextTimeoutMs;
       this.#closeConnections((other) => other === connection);
     }
     if (!this.#isRecovering && this.#listener.isSettled()) this.#closeConnections(({ isMoving }) => isMoving);
   }
 
-  #getAttemptTimeoutMs() {
-    return Math.min(ATTEMPT_TIMEOUT_MS, this.#endpoints.size === 1 ? this.#singleEndpointTimeoutMs : Infinity);
+  /** @param {string} url */
+  #getAttemptTimeoutMs(url) {
+    return Math.min(ATTEMPT_TIMEOUT_MS, this.#endpoints.isBalancerUrl(url) ? this.#balancerTimeoutMs : Infinity);
   }
 
   /** Doubles with each connection whose reply is overdue, because more joins would prolong an overload. */
@@ -207,12 +267,10 @@ export class ConnectionPool {
 
   /** Keeps one attempt in flight to each endpoint. */
   #dialDueEndpoint() {
-    const blockers = this.#connections.filter(({ isWelcomed }) => !isWelcomed || !this.#isRecovering);
-    const earliestMs = Math.max(
-      this.#isRecovering ? this.#nextDialAtMs : this.#nextStandbyAtMs,
-      blockers.length > 0 ? this.#preferredUntilMs : -Infinity,
-    );
-    const candidates = this.#endpoints.listUrls().filter((url) => blockers.every(({ endpoint }) => endpoint !== url));
+    const attempts = this.#connections.filter(({ isWelcomed }) => !isWelcomed);
+    const isAwaitingWelcome = this.#connections.some((connection) => connection.isAwaitingWelcome);
+    const earliestMs = Math.max(this.#nextDialAtMs, isAwaitingWelcome ? this.#preferredUntilMs : -Infinity);
+    const candidates = this.#endpoints.listUrls().filter((url) => attempts.every(({ endpoint }) => endpoint !== url));
     const delaysMs = candidates.map(
       (url) => Math.max(earliestMs, this.#endpoints.getBackoffEndMs(url)) - performance.now(),
     );
@@ -225,31 +283,31 @@ export class ConnectionPool {
     } else if (dueEndpoint) {
       this.#dialEndpoint(dueEndpoint);
       this.#dialDueEndpoint();
-    } else if (candidates.length > 0) {
-      this.#dialTimer = setTimeout(() => this.#applyPolicy(), Math.ceil(Math.min(...delaysMs)));
-    } else if (this.#isRecovering && this.#endpoints.size === 1) {
-      this.#dialParallelAttempt();
+    } else {
+      const delayMs = Math.min(...delaysMs, this.#dialParallelAttempts());
+      if (delayMs < Infinity) this.#dialTimer = setTimeout(() => this.#applyPolicy(), Math.ceil(delayMs));
     }
   }
 
   /**
    * A load balancer may have passed the attempts to a frozen node, and a slow link has no time to wait for their
    * timeout. They share one deadline, because a browser may queue each handshake behind the first.
+   * @returns {number} The time until the next one is due.
    */
-  #dialParallelAttempt() {
-    const attempts = this.#connections.filter(({ isWelcomed }) => !isWelcomed);
+  #dialParallelAttempts() {
+    const attempts = this.#connections.filter(
+      ({ isWelcomed, dialedUrl }) => !isWelcomed && this.#endpoints.isBalancerUrl(dialedUrl),
+    );
     const nowMs = performance.now();
     const endMs = this.#staggerEndMs - STAGGER_SPAN_MS + PARALLEL_SPAN_MS;
-    if (nowMs < this.#preferredUntilMs || nowMs >= endMs || endMs === Infinity) return;
-    if (attempts.length >= MAX_PARALLEL_ATTEMPT_COUNT || attempts.some(({ isOpen }) => isOpen)) return;
-    const [{ endpoint, dialedAtMs, overdueAtMs }] = attempts;
+    if (attempts.length === 0 || nowMs < this.#preferredUntilMs || nowMs >= endMs || endMs === Infinity)
+      return Infinity;
+    if (attempts.length >= MAX_PARALLEL_ATTEMPT_COUNT || attempts.some(({ isOpen }) => isOpen)) return Infinity;
+    const [{ dialedAtMs, overdueAtMs }] = attempts;
     const delayMs = dialedAtMs + attempts.length * PARALLEL_ATTEMPT_INTERVAL_MS - nowMs;
-    if (delayMs > 0) {
-      this.#dialTimer = setTimeout(() => this.#applyPolicy(), Math.ceil(delayMs));
-    } else {
-      this.#openConnection(endpoint, overdueAtMs - nowMs);
-      this.#dialParallelAttempt();
-    }
+    if (delayMs > 0) return delayMs;
+    this.#openConnection(this.#endpoints.rotateBalancerUrls(), overdueAtMs - nowMs);
+    return this.#dialParallelAttempts();
   }
 
   /** @param {string} endpoint */
@@ -261,9 +319,8 @@ export class ConnectionPool {
     this.#staggerEndMs = Math.min(this.#staggerEndMs, performance.now() + STAGGER_SPAN_MS);
     // On a fast link, one attempt usually succeeds within the span. More would load the replicas during their election.
     this.#nextDialAtMs = this.#isFastLink ? this.#staggerEndMs : performance.now() + intervalMs;
-    this.#nextStandbyAtMs = performance.now() + STANDBY_INTERVAL_MS * jitter;
     this.#endpoints.recordDial(endpoint, jitter);
-    this.#openConnection(endpoint, this.#getAttemptTimeoutMs());
+    this.#openConnection(endpoint, this.#getAttemptTimeoutMs(endpoint));
   }
 
   /**
@@ -272,21 +329,19 @@ export class ConnectionPool {
    */
   #openConnection(endpoint, timeoutMs) {
     this.#clearPings();
-    /** @type {Connection} */
-    const connection = new Connection(endpoint, timeoutMs, this.#prober, {
-      getReplyTimeoutMs: () => this.#getReplyTimeoutMs(),
-      onOpen: () => {
-        this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
-        this.#isFastLink = this.#lastHandshakeMs < SLOW_HANDSHAKE_MS;
-        if (this.#isFastLink && this.#nextDialAtMs === this.#staggerEndMs) this.#nextDialAtMs += ELECTION_WAIT_MS;
-        // Parallel attempts share a deadline only for their handshakes.
-        connection.overdueAtMs = Math.max(connection.overdueAtMs, connection.dialedAtMs + this.#getAttemptTimeoutMs());
-        connection.send(this.#listener.createJoin());
-      },
-      onMessage: (message) => this.#handleMessage(connection, message),
-      onClose: (code, reason) => this.#handleClose(connection, code, reason),
-    });
+    const connection = new Connection(endpoint, timeoutMs, this.#prober, this.#connectionListener);
     this.#connections = [...this.#connections, connection];
+  }
+
+  /** @param {Connection} connection */
+  #handleOpen(connection) {
+    this.#lastHandshakeMs = performance.now() - connection.dialedAtMs;
+    this.#isFastLink = this.#lastHandshakeMs < SLOW_HANDSHAKE_MS;
+    if (this.#isFastLink && this.#nextDialAtMs === this.#staggerEndMs) this.#nextDialAtMs += ELECTION_WAIT_MS;
+    // Parallel attempts share a deadline only for their handshakes.
+    const ownDeadlineMs = connection.dialedAtMs + this.#getAttemptTimeoutMs(connection.dialedUrl);
+    connection.overdueAtMs = Math.max(connection.overdueAtMs, ownDeadlineMs);
+    connection.send(this.#listener.createJoin());
   }
 
   /**
@@ -296,7 +351,7 @@ export class ConnectionPool {
   #handleMessage(connection, message) {
     if (message.type === 'welcome') this.#handleWelcome(connection, message);
     if (message.type === 'move') this.#handleMove(connection, message.endpoints);
-    if (connection.isWelcomed && !this.#isOverdue(connection)) this.#setState('connected');
+    if (this.#isResponsive(connection)) this.#setState('connected');
     if (!this.isStopped) this.#listener.onMessage(message, connection);
     if (!this.#listener.isSettled()) this.#clearPings();
     else if (message.type === 'ping') this.#closeSurplusConnections(connection);
@@ -308,10 +363,10 @@ export class ConnectionPool {
    * @param {Welcome} welcome
    */
   #handleWelcome(connection, welcome) {
-    this.#endpoints.setAnnouncedUrls(welcome.endpoints);
+    this.#endpoints.setAnnouncedUrls(welcome, connection.dialedUrl);
     this.#isRecovering = false;
     this.#preferredUntilMs = this.#nextDialAtMs = -Infinity;
-    this.#singleEndpointTimeoutMs = performance.now() - connection.dialedAtMs + JOIN_MARGIN_MS;
+    this.#balancerTimeoutMs = connection.joinDurationMs + JOIN_MARGIN_MS;
     this.#prober = new EndpointProber();
     // An attempt that has sent its join is kept, because the primary may evict an older connection for it.
     this.#closeConnections((other) => !other.isOpen);
@@ -328,6 +383,8 @@ export class ConnectionPool {
     if (this.#isRecovering) return;
     this.#endpoints.clearBackoffs();
     this.#preferredUntilMs = performance.now() + PREFERRED_ATTEMPT_MS;
+    const standby = this.#standby.connection;
+    if (standby && standby.endpoint === targetEndpoints[0] && this.#isHealthy(standby)) this.#promoteStandby(standby);
   }
 
   /**
@@ -365,12 +422,12 @@ export class ConnectionPool {
     // A browser starts the next queued handshake only now.
     for (const other of this.#connections) {
       if (other.endpoint === endpoint && !other.isOpen)
-        other.overdueAtMs = performance.now() + this.#getAttemptTimeoutMs();
+        other.overdueAtMs = performance.now() + this.#getAttemptTimeoutMs(endpoint);
     }
   }
 
   #handleLoss() {
-    const hasFastAttempt = this.#isFastLink && this.#connections.some(({ isWelcomed }) => !isWelcomed);
+    const hasFastAttempt = this.#isFastLink && this.#connections.some(({ isAwaitingWelcome }) => isAwaitingWelcome);
     this.#preferredUntilMs = -Infinity;
     if (!hasFastAttempt || this.#staggerEndMs === Infinity) {
       this.#nextDialAtMs = -Infinity;
@@ -397,11 +454,7 @@ export class ConnectionPool {
     connection.firstPingAtMs = Math.min(connection.firstPingAtMs, performance.now());
     if (performance.now() - connection.firstPingAtMs < MIN_PROOF_INTERVAL_MS) return;
     if (connection !== this.#listHealthyConnections()[0]) return;
-    const standby = this.#connections.find(
-      (other) =>
-        this.#usesStandby() && !other.isMoving && !this.#isOverdue(other) && other.endpoint !== connection.endpoint,
-    );
-    this.#closeConnections((other) => other !== connection && other !== standby);
+    this.#closeConnections((other) => other !== connection);
     this.#isRecovering = false;
   }
 
@@ -413,9 +466,17 @@ export class ConnectionPool {
   }
 
   #listHealthyConnections() {
-    return this.#connections.filter(
-      (connection) => connection.isWelcomed && !connection.isMoving && !this.#isOverdue(connection),
-    );
+    return this.#connections.filter((connection) => this.#isHealthy(connection));
+  }
+
+  /** @param {Connection} connection */
+  #isHealthy(connection) {
+    return this.#isResponsive(connection) && !connection.isPromoting && !connection.isMoving;
+  }
+
+  /** @param {Connection} connection */
+  #isResponsive(connection) {
+    return connection.isWelcomed && !this.#isOverdue(connection);
   }
 
   /**

@@ -1,18 +1,20 @@
+import { CLOSE_CODE_ABNORMAL, CLOSE_CODE_LEAVE } from './close-codes.js';
 import { Stopwatch } from './stopwatch.js';
 /** @import { EndpointProber } from './endpoint-prober.js' */
-/** @import { ClientMessage, ServerMessage } from './messages.js' */
+/** @import { ClientMessage, ServerMessage, Welcome } from './messages.js' */
 
+/** An attempt without a welcome is replaced after this long, which bounds the backoff of TCP's retransmissions. */
+export const ATTEMPT_TIMEOUT_MS = 8000;
 const OVERDUE_MARGIN_MS = 1000;
 const INITIAL_FRAME_GAP_MS = 1000;
-const CLOSE_CODE_NORMAL = 1000;
-const CLOSE_CODE_ABNORMAL = 1006;
+const INITIAL_STANDBY_FRAME_GAP_MS = 30_000;
 
 /**
  * @typedef {object} ConnectionListener
  * @property {() => number} getReplyTimeoutMs
- * @property {() => void} onOpen
- * @property {(message: ServerMessage) => void} onMessage
- * @property {(code: number, reason: string) => void} onClose
+ * @property {(connection: Connection) => void} onOpen
+ * @property {(connection: Connection, message: ServerMessage) => void} onMessage
+ * @property {(connection: Connection, code: number, reason: string) => void} onClose
  */
 
 /** One WebSocket. It answers pings and tracks when a frame or a reply is overdue. */
@@ -20,7 +22,12 @@ export class Connection {
   /** The start of the WebSocket handshake. */
   dialedAtMs = performance.now();
   isOpen = false;
-  isWelcomed = false;
+  /** @type {Welcome | undefined} The latest one. */
+  welcome;
+  /** From the start of the handshake to the first welcome. */
+  joinDurationMs = 0;
+  /** From `promote` to the welcome that confirms it. */
+  isPromoting = false;
   /** @type {string | undefined} The token of the join, once that is sent. */
   token;
   /** Restarted when the join is sent. */
@@ -37,7 +44,7 @@ export class Connection {
    * @type {Map<number, number>}
    */
   #replyDeadlinesMs = new Map();
-  #getReplyTimeoutMs;
+  #listener;
   #abortController = new AbortController();
 
   /**
@@ -47,38 +54,65 @@ export class Connection {
    * @param {ConnectionListener} listener Never called synchronously.
    */
   constructor(endpoint, joinTimeoutMs, prober, listener) {
-    /** The dialed URL, which may be a load balancer's, until the welcome names the serving node's own. */
+    /** May be a load balancer's. */
+    this.dialedUrl = endpoint;
+    /** `dialedUrl` until the welcome names the serving node's own. */
     this.endpoint = endpoint;
     this.overdueAtMs = this.dialedAtMs + joinTimeoutMs;
-    this.#getReplyTimeoutMs = listener.getReplyTimeoutMs;
+    this.#listener = listener;
     const { signal } = this.#abortController;
     const probe = prober.probeIfNeeded(endpoint, signal);
-    if (!probe) this.#openSocket(listener);
+    if (!probe) this.#openSocket();
     probe?.then((isAvailable) => {
       if (signal.aborted) return;
-      if (!isAvailable) return listener.onClose(CLOSE_CODE_ABNORMAL, '');
+      if (!isAvailable) return listener.onClose(this, CLOSE_CODE_ABNORMAL, '');
       this.dialedAtMs = performance.now();
       this.overdueAtMs = this.dialedAtMs + joinTimeoutMs;
-      this.#openSocket(listener);
+      this.#openSocket();
     });
   }
 
-  /** @param {ConnectionListener} listener */
-  #openSocket(listener) {
+  get isWelcomed() {
+    return this.welcome !== undefined;
+  }
+
+  /** Whether the join or the promotion has no welcome yet. */
+  get isAwaitingWelcome() {
+    return !this.isWelcomed || this.isPromoting;
+  }
+
+  /** The serving node's identity. */
+  get node() {
+    return this.welcome?.node;
+  }
+
+  /**
+   * Makes this standby a main connection.
+   * @param {ConnectionListener} listener Replaces the previous one.
+   */
+  promote(listener) {
+    this.#listener = listener;
+    this.isPromoting = true;
+    this.#maxFrameGapMs = INITIAL_FRAME_GAP_MS;
+    this.#restartFrameDeadline();
+    this.send({ type: 'promote' });
+  }
+
+  #openSocket() {
     try {
       this.#socket = new WebSocket(this.endpoint);
     } catch (error) {
       // Browsers throw for a ws: endpoint on an https: page. Other endpoints may still work.
       reportError(error);
-      queueMicrotask(() => listener.onClose(CLOSE_CODE_ABNORMAL, ''));
+      queueMicrotask(() => this.#listener.onClose(this, CLOSE_CODE_ABNORMAL, ''));
       return;
     }
     const options = { signal: this.#abortController.signal };
-    this.#socket.addEventListener('open', () => this.#handleOpen(listener), options);
-    this.#socket.addEventListener('close', (event) => listener.onClose(event.code, event.reason), options);
+    this.#socket.addEventListener('open', () => this.#handleOpen(), options);
+    this.#socket.addEventListener('close', (event) => this.#listener.onClose(this, event.code, event.reason), options);
     this.#socket.addEventListener(
       'message',
-      ({ data }) => typeof data === 'string' && this.#handleMessage(JSON.parse(data), listener),
+      ({ data }) => typeof data === 'string' && this.#handleMessage(JSON.parse(data)),
       options,
     );
   }
@@ -89,10 +123,11 @@ export class Connection {
     this.#socket.send(JSON.stringify(message));
     if (message.type === 'join') {
       this.token = message.token;
+      if (message.standby) this.#maxFrameGapMs = INITIAL_STANDBY_FRAME_GAP_MS;
       this.joinStopwatch = new Stopwatch(performance.now());
     }
     if (message.type === 'answer' && !this.#replyDeadlinesMs.has(message.question)) {
-      this.#replyDeadlinesMs.set(message.question, performance.now() + this.#getReplyTimeoutMs());
+      this.#replyDeadlinesMs.set(message.question, performance.now() + this.#listener.getReplyTimeoutMs());
       this.overdueAtMs = Math.min(this.overdueAtMs, this.getReplyDeadlineMs());
     }
   }
@@ -109,36 +144,41 @@ export class Connection {
   close(code, reason = '') {
     this.#abortController.abort();
     // Both tell a leave from a proxy's close with the same code. A proxy or a wrapper of WebSocket may drop the reason.
-    if (code === CLOSE_CODE_NORMAL && this.token !== undefined) this.send({ type: 'leave' });
-    this.#socket?.close(code, code === CLOSE_CODE_NORMAL ? 'leave' : reason);
+    if (code === CLOSE_CODE_LEAVE && this.token !== undefined) this.send({ type: 'leave' });
+    this.#socket?.close(code, code === CLOSE_CODE_LEAVE ? 'leave' : reason);
   }
 
-  /** @param {ConnectionListener} listener */
-  #handleOpen(listener) {
+  #handleOpen() {
     this.isOpen = true;
-    listener.onOpen();
+    this.#listener.onOpen(this);
   }
 
-  /**
-   * @param {ServerMessage} message
-   * @param {ConnectionListener} listener
-   */
-  #handleMessage(message, listener) {
+  /** @param {ServerMessage} message */
+  #handleMessage(message) {
     if (message.type === 'ping') {
       this.send({ type: 'pong', id: message.id });
-      this.#maxFrameGapMs = message.next_ms;
+      // A ping that precedes the promotion's welcome states a standby's interval.
+      if (!this.isPromoting) this.#maxFrameGapMs = message.next_ms;
     } else if (message.type === 'move') {
       this.isMoving = true;
-    } else if (message.type === 'welcome' && !this.isWelcomed) {
-      this.isWelcomed = true;
-      this.endpoint = message.endpoint ?? this.endpoint;
+    } else if (message.type === 'welcome') {
+      if (!this.isWelcomed) {
+        this.joinDurationMs = performance.now() - this.dialedAtMs;
+        this.endpoint = message.endpoint ?? this.endpoint;
+      }
+      this.welcome = message;
+      this.isPromoting = false;
     } else if (message.type === 'receipt' || message.type === 'refusal') {
       this.#replyDeadlinesMs.delete(message.question);
     } else if (message.type === 'error') {
       this.#replyDeadlinesMs.clear();
     }
+    if (this.isWelcomed) this.#restartFrameDeadline();
+    this.#listener.onMessage(this, message);
+  }
+
+  #restartFrameDeadline() {
     const frameDeadlineMs = performance.now() + this.#maxFrameGapMs + OVERDUE_MARGIN_MS;
-    if (this.isWelcomed) this.overdueAtMs = Math.min(frameDeadlineMs, this.getReplyDeadlineMs());
-    listener.onMessage(message);
+    this.overdueAtMs = Math.min(frameDeadlineMs, this.getReplyDeadlineMs());
   }
 }

@@ -1,12 +1,21 @@
+/** @import { Welcome } from './messages.js' */
+
 /** Multiplied by the endpoint count, so that a longer list does not raise the session's dial rate. */
 const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2000;
+/** A load balancer passes some standby attempts to the main connection's node. */
+const BALANCER_STANDBY_ATTEMPT_COUNT = 3;
+
+const removeQuery = (/** @type {string} */ url) => url.split('?')[0];
+const getOrigin = (/** @type {string} */ url) => removeQuery(url).split('/')[2];
 
 /** A session's endpoints in dial order, each with its backoff. */
 export class EndpointList {
   #configuredUrls;
   #discoversEndpoints;
   #urls;
+  /** Whether the latest welcome came through an origin that it does not announce, so that those may be unreachable. */
+  #isBehindProxy = false;
   /** @type {Map<string, {durationMs: number, endMs: number}>} */
   #backoffs = new Map();
 
@@ -28,14 +37,59 @@ export class EndpointList {
     return [...this.#urls];
   }
 
-  /** @param {string[]} urls */
-  setAnnouncedUrls(urls) {
-    if (this.#discoversEndpoints && urls.length > 0) this.#urls = new Set([...urls, ...this.#configuredUrls]);
+  /**
+   * Returns whether `url` may be a load balancer's: the only one known to work, apart from a routing hint in its query.
+   * @param {string} url
+   */
+  isBalancerUrl(url) {
+    const workingUrls = this.#isBehindProxy ? this.#configuredUrls : this.listUrls();
+    return workingUrls.every((other) => removeQuery(other) === removeQuery(url));
+  }
+
+  /** Returns the first balancer URL, of which there must be one, and moves it to the end. */
+  rotateBalancerUrls() {
+    const [url] = this.#listBalancerUrls();
+    this.moveToEnd(url);
+    return url;
+  }
+
+  /** Puts the balancer first if the announced URLs may be unreachable. */
+  preferReachableUrls() {
+    if (this.#isBehindProxy) this.prependUrls(this.#listBalancerUrls());
+  }
+
+  /**
+   * Returns the URLs for the standby of `main`, in dial order.
+   * @param {string[]} offeredUrls
+   * @param {{dialedUrl: string, endpoint: string}} main
+   */
+  listStandbyUrls(offeredUrls, { dialedUrl, endpoint }) {
+    const lists = [this.#filterPermittedUrls(offeredUrls), this.#configuredUrls];
+    if (this.#isBehindProxy) lists.reverse();
+    const urls = [...new Set(lists.flat())].filter((url) => url !== dialedUrl && url !== endpoint);
+    if (this.#isBehindProxy && this.isBalancerUrl(dialedUrl)) {
+      urls.unshift(...Array(BALANCER_STANDBY_ATTEMPT_COUNT).fill(dialedUrl));
+    }
+    return urls.length > 0 ? urls : [dialedUrl];
+  }
+
+  /**
+   * Records the endpoints of a welcome that came through `dialedUrl`.
+   * @param {Welcome} welcome
+   * @param {string} dialedUrl
+   */
+  setAnnouncedUrls({ endpoints, endpoint }, dialedUrl) {
+    const announcedUrls = endpoint ? [endpoint, ...endpoints] : endpoints;
+    this.#isBehindProxy =
+      this.#configuredUrls.includes(dialedUrl) && announcedUrls.every((url) => getOrigin(url) !== getOrigin(dialedUrl));
+    const urls = this.#filterPermittedUrls(endpoints);
+    const keepsConfiguredOrder = !this.#discoversEndpoints && urls.every((url) => this.#configuredUrls.includes(url));
+    if (urls.length > 0 && !keepsConfiguredOrder) this.#urls = new Set([...urls, ...this.#configuredUrls]);
   }
 
   /** @param {string[]} urls */
   prependUrls(urls) {
-    this.#urls = new Set([...urls.filter((url) => this.#discoversEndpoints || this.#urls.has(url)), ...this.#urls]);
+    this.#urls = new Set([...this.#filterPermittedUrls(urls), ...this.#urls]);
   }
 
   /** @param {string} url */
@@ -69,5 +123,18 @@ export class EndpointList {
     const durationMs = Math.min(MAX_BACKOFF_MS, isRetry ? 2 * previous.durationMs : INITIAL_BACKOFF_MS * this.size);
     this.#backoffs.set(url, { durationMs, endMs: nowMs + durationMs * jitter });
     this.moveToEnd(url);
+  }
+
+  #listBalancerUrls() {
+    return this.listUrls().filter((url) => this.isBalancerUrl(url));
+  }
+
+  /**
+   * Without discovery, the server may only add a routing hint to a configured URL that has no query.
+   * @param {string[]} urls
+   */
+  #filterPermittedUrls(urls) {
+    const isConfigured = (/** @type {string} */ url) => this.#configuredUrls.includes(url);
+    return urls.filter((url) => this.#discoversEndpoints || isConfigured(url) || isConfigured(removeQuery(url)));
   }
 }

@@ -13,6 +13,7 @@ export { joinRoom, Player } from './player.js';
 /** @typedef {import('./messages.js').Answer} Answer */
 /** @typedef {import('./messages.js').Pass} Pass */
 /** @typedef {import('./messages.js').Cutoff} Cutoff */
+/** @typedef {import('./messages.js').Progress} Progress */
 /** @typedef {import('./messages.js').Receipt} Receipt */
 /** @typedef {import('./messages.js').Refusal} Refusal */
 /** @typedef {import('./messages.js').RefusalReason} RefusalReason */

@@ -67,12 +67,24 @@
  * @property {string} player_id
  * @property {string[]} endpoints
  * @property {string} [endpoint] The serving node's own endpoint.
+ * @property {string} [node] The serving node's opaque identity.
+ * @property {string[]} [standby_endpoints] Where to keep a standby connection, best first. Absent if none is offered.
  * @property {'spectator'} [role]
  */
 
 /**
  * @typedef {{type: 'recap', question: number, prompt: unknown, answer_window_ms: number, choice?: string,
  *   late?: boolean}} Recap
+ */
+
+/**
+ * The room still awaits other players after the cutoff.
+ * @typedef {object} Progress
+ * @property {'progress'} type
+ * @property {number} question
+ * @property {number} responded_count
+ * @property {number} player_count
+ * @property {number} remaining_ms The time until the room stops waiting, unless a fault extends it.
  */
 
 /** @typedef {{type: 'media', revision: number, urls: string[]}} MediaList */
@@ -84,16 +96,20 @@
 /** @typedef {{type: 'error', code: string, detail: string}} ProtocolError */
 /**
  * @typedef {Welcome | Move | Ping | Prompt | Recap | Cutoff | Receipt | Refusal | Ruling | JudgedOutcome
- *   | MediaList | ProtocolError} ServerMessage
+ *   | MediaList | Progress | ProtocolError} ServerMessage
  */
 
-/** @typedef {{type: 'join', token: string, session_id: string, explicit_leave: boolean}} Join */
+/**
+ * @typedef {{type: 'join', token: string, session_id: string, explicit_leave: boolean, standby?: true,
+ *   main_node?: string}} Join
+ */
+/** @typedef {{type: 'promote'}} Promote */
 /** @typedef {{type: 'pong', id: number, unloading?: boolean}} Pong */
 /** @typedef {{type: 'displayed', question: number}} Displayed */
 /** @typedef {{type: 'answer', question: number, stamp: string, reaction_us: number, choice?: string}} Answer */
 /** @typedef {{type: 'pass', question: number}} Pass */
 /** @typedef {{type: 'loaded', revision: number}} Loaded */
 /** @typedef {{type: 'leave'}} Leave */
-/** @typedef {Join | Pong | Displayed | Answer | Pass | Loaded | Leave} ClientMessage */
+/** @typedef {Join | Promote | Pong | Displayed | Answer | Pass | Loaded | Leave} ClientMessage */
 
 export {};

@@ -13,9 +13,8 @@ import { checkChoice, checkEndpoints, checkInputTime, checkStandbyMode, checkTok
  * @property {string} token
  * @property {string[]} endpoints WebSocket URLs, best first.
  * @property {boolean} [discoverEndpoints] Whether to also use the endpoints that the server announces. Default `true`.
- * @property {StandbyMode} [standby] When to hold a connection to a second node. It saves a whole reconnect (4 round
- *   trips) when a node fails, but doubles the session's frames, so the default is `off`. Turn it on if the cluster has
- *   spare capacity; see journal/reconnect-policy.md.
+ * @property {StandbyMode} [standby] When to hold an idle connection to a second node, if the server offers one. It
+ *   saves a reconnect when a node fails, and shortens the room's wait if the player falls silent. Default `always`.
  */
 
 /**
@@ -35,7 +34,7 @@ export class Player {
   #session;
 
   /** @param {PlayerOptions} options */
-  constructor({ token, endpoints, discoverEndpoints = true, standby = 'off' }) {
+  constructor({ token, endpoints, discoverEndpoints = true, standby = 'always' }) {
     checkToken(token);
     checkEndpoints(endpoints);
     checkStandbyMode(standby);

@@ -31,6 +31,7 @@ import { isLastSessionActive, isSpectatorToken, mayHaveSeat, recordSessionStart,
  * @property {PreloadStatus} preload
  * @property {MediaEvent} media The listener must add `element` to the DOM before it returns.
  * @property {Messages.Cutoff} cutoff
+ * @property {Messages.Progress} progress
  * @property {Messages.Answer} answer
  * @property {PassEvent} pass
  * @property {Messages.Receipt} receipt
@@ -89,6 +90,7 @@ export class Session {
         isReplaced: () => this.#store?.isReplaced() ?? hasLaterStart(),
         isSettled: () => this.#outbox.isEmpty() && (this.round?.question ?? 0) <= this.#lastRuledQuestion,
         onMessage: (message, connection) => this.#handleMessage(message, connection),
+        onPromotion: () => this.#resendSubmissions(),
         onStateChange: (state) => this.#handleStateChange(state),
       },
       mayHaveSeat(getToken()),
@@ -149,6 +151,11 @@ export class Session {
       case 'cutoff':
         if (this.#findRound(message.question)?.lowerCutoff(message.cutoff_us)) this.#emitEvent('cutoff', message);
         break;
+      case 'progress':
+        if (message.question > this.#lastRuledQuestion && message.question >= (this.round?.question ?? 0)) {
+          this.#emitEvent('progress', message);
+        }
+        break;
       case 'receipt':
       case 'refusal':
         this.#outbox.acknowledge(message.question);
@@ -180,6 +187,12 @@ export class Session {
     const saved = this.#store?.loadRound();
     if (saved?.submission?.type === 'answer' && !saved.hasReply) this.#outbox.add(saved.submission);
     this.#emitEvent('welcome', welcome);
+  }
+
+  #resendSubmissions() {
+    this.#outbox.flush();
+    const { question = 0, submission } = this.round ?? {};
+    if (submission?.type === 'pass' && question > this.#lastRuledQuestion) this.#pool.send({ type: 'pass', question });
   }
 
   /** @param {Messages.Recap} recap */

@@ -1,6 +1,6 @@
 import { joinRoom } from '../../sdk/index.js';
 /** @import { TestContext } from 'node:test' */
-/** @import { PlayerEvents, PlayerOptions, Prompt } from '../../sdk/index.js' */
+/** @import { PlayerEvents, PlayerOptions, Prompt, Welcome } from '../../sdk/index.js' */
 
 export const ENDPOINTS = ['ws://n1.test/v1/play', 'ws://n2.test/v1/play', 'ws://n3.test/v1/play'];
 
@@ -43,10 +43,10 @@ class FakeSocket extends EventTarget {
     this.dispatchEvent(new Event('open'));
   }
 
-  /** @param {{nextMs?: number, endpoints?: string[], role?: string}} options */
-  acceptJoin({ nextMs = 60_000, endpoints = ENDPOINTS, role } = {}) {
+  /** @param {{nextMs?: number} & Partial<Welcome>} options */
+  acceptJoin({ nextMs = 60_000, endpoints = ENDPOINTS, ...fields } = {}) {
     this.completeHandshake();
-    this.deliver({ type: 'welcome', room_id: 'room', player_id: 'ada', endpoints, role });
+    this.deliver({ type: 'welcome', room_id: 'room', player_id: 'ada', endpoints, ...fields });
     this.deliver({ type: 'ping', id: 1, next_ms: nextMs });
     return this;
   }
@@ -182,7 +182,7 @@ export class FakeBrowser {
 
   /**
    * Starts a session, welcomes it and records its events.
-   * @param {Partial<PlayerOptions> & {nextMs?: number, role?: string}} options
+   * @param {Partial<PlayerOptions> & {nextMs?: number, role?: 'spectator'}} options
    */
   joinPlayer({ nextMs, role, ...options } = {}) {
     const player = joinRoom({ token: 'token', endpoints: ENDPOINTS, ...options });
@@ -194,6 +194,7 @@ export class FakeBrowser {
       preload: [],
       media: [],
       cutoff: [],
+      progress: [],
       answer: [],
       pass: [],
       receipt: [],

@@ -17,9 +17,9 @@ const STEP_MS = 100;
 /** @type {Record<number, string>} */
 const CLOSE_KINDS = { 1000: 'leave', 4000: 'keep', 4005: 'end' };
 
-const formatEndpoint = (/** @type {string} */ name) => `ws://${name}.test/v1/play`;
+const formatEndpoint = (/** @type {string} */ name) => name.replace(/^(\w+)(\/\w+)?/, 'ws://$1.test$2/v1/play');
 const parseEndpoints = (/** @type {string} */ names) => names.split(',').map(formatEndpoint);
-const getEndpointName = (/** @type {string} */ url) => new URL(url).hostname.split('.')[0];
+const getEndpointName = (/** @type {string} */ url) => url.replace(/ws:\/\/|\.test|\/v1\/play/g, '');
 
 class ScenarioRunner {
   /** @type {string[]} */
@@ -69,13 +69,15 @@ class ScenarioRunner {
       case 'open':
         return socket.completeHandshake();
       case 'welcome': {
-        const { endpoint, endpoints } = Object.fromEntries(args.map((arg) => arg.split('=')));
+        const { endpoint, endpoints, standby } = Object.fromEntries(args.map((arg) => arg.split('=')));
         socket.completeHandshake();
         return socket.deliver({
           type: 'welcome',
           room_id: 'room',
           player_id: 'ada',
           endpoint: endpoint && formatEndpoint(endpoint),
+          node: (endpoint ?? getEndpointName(socket.url)).replace(/.*[/?]/, ''),
+          standby_endpoints: standby && parseEndpoints(standby),
           endpoints: endpoints ? parseEndpoints(endpoints) : this.endpoints,
         });
       }
@@ -100,9 +102,16 @@ class ScenarioRunner {
   async #recordOutputs() {
     for (const probe of this.browser.probes.splice(0)) probe.respond(204);
     await flushMicrotasks();
-    for (const [index, { url, clientCloseCode }] of this.browser.sockets.entries()) {
-      this.#recordOnce(`dial c${index + 1} ${getEndpointName(url)}`);
-      if (clientCloseCode) this.#recordOnce(`close c${index + 1} ${CLOSE_KINDS[clientCloseCode]}`);
+    for (const [index, socket] of this.browser.sockets.entries()) {
+      const name = `c${index + 1}`;
+      const [join] = socket.getSent('join');
+      this.#recordOnce(`dial ${name} ${getEndpointName(socket.url)}`);
+      if (socket.clientCloseCode) this.#recordOnce(`close ${name} ${CLOSE_KINDS[socket.clientCloseCode]}`);
+      if (!join?.standby) continue;
+      this.#recordOnce(`standby ${name} ${join.main_node}`);
+      for (const type of ['promote', 'answer']) {
+        if (socket.getSent(type).length > 0) this.#recordOnce(`${type} ${name}`);
+      }
     }
   }
 
@@ -119,7 +128,7 @@ for (const fileName of readdirSync(SCENARIO_DIRECTORY).filter((name) => name.end
       .split('\n')
       .map((line) => line.replace(/#.*/, '').trim().split(/\s+/));
     const getHeader = (/** @type {string} */ name) => lines.find((words) => words[0] === name)?.slice(1) ?? [];
-    const standby = /** @type {StandbyMode} */ (getHeader('standby')[0] ?? 'off');
+    const standby = /** @type {StandbyMode} */ (getHeader('standby')[0]);
     const runner = new ScenarioRunner(
       context,
       getHeader('endpoints').map(formatEndpoint),

@@ -4,13 +4,16 @@ import io.fairbuzz.protocol.player.ServerMessage;
 
 /** The events of a {@link PlayerSession}. A callback may call the session. An exception from it is logged and ignored. */
 public interface PlayerListener {
-    /** Called for each connection that joins. */
+    /** Called for each main connection that joins, and when a standby becomes one. */
     default void onWelcome(PlayerSession session, ServerMessage.Welcome welcome) {}
 
     /** Called once for each question. The reaction time counts from this call. */
     default void onPrompt(PlayerSession session, ServerMessage.Prompt prompt) {}
 
     default void onCutoff(ServerMessage.Cutoff cutoff) {}
+
+    /** The room still awaits other players after the cutoff of the open question. */
+    default void onProgress(ServerMessage.Progress progress) {}
 
     /** The session passed on {@code question}, on request or because the cutoff passed. */
     default void onPass(int question) {}

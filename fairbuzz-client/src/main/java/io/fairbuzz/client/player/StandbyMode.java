@@ -1,13 +1,14 @@
 package io.fairbuzz.client.player;
 
 /**
- * Whether a session keeps a second connection, to another node, on which it plays on without a reconnect if a node
- * fails. That saves four round trips, and doubles the player's connections and frames, so it is off by default. Turn it
- * on where the cluster has that capacity. See journal/java-clients.md.
+ * Whether a session keeps a second connection, to another node, if the server offers one. With it, the player continues
+ * without a handshake after a node fails, and the room waits less long if the player falls silent. See
+ * journal/decisions/standby-clients.md.
  */
 public enum StandbyMode {
     OFF,
-    /** Only while the latest WebSocket handshake took at least 600 ms. */
+    /** Only while the main connection's WebSocket handshake took at least 600 ms. */
     SLOW_LINKS,
+    /** The default. */
     ALWAYS
 }

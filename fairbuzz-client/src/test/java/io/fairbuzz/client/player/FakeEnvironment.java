@@ -37,7 +37,7 @@ final class FakeEnvironment implements Scheduler, Connector {
 
     @Override
     public Connection openConnection(String endpoint, Connection.Listener listener) {
-        connections.add(new FakeConnection(listener));
+        connections.add(new FakeConnection(endpoint, listener));
         recordOutput("dial c" + connections.size() + " " + endpoint);
         return getLastConnection();
     }
@@ -62,11 +62,14 @@ final class FakeEnvironment implements Scheduler, Connector {
     }
 
     final class FakeConnection implements Connection {
+        final String endpoint;
         final Listener listener;
         final List<ClientMessage> sentMessages = new ArrayList<>();
         private boolean isOpen;
+        private boolean hasJoinedAsStandby;
 
-        private FakeConnection(Listener listener) {
+        private FakeConnection(String endpoint, Listener listener) {
+            this.endpoint = endpoint;
             this.listener = listener;
         }
 
@@ -101,6 +104,16 @@ final class FakeEnvironment implements Scheduler, Connector {
 
         @Override
         public void sendMessage(ClientMessage message) {
+            if (message instanceof ClientMessage.Join join && join.isStandby()) {
+                hasJoinedAsStandby = true;
+                recordOutput("standby " + getName() + " " + join.mainNode());
+            } else if (message instanceof ClientMessage.Promote) {
+                recordOutput("promote " + getName());
+            } else if (message instanceof ClientMessage.Answer
+                    && hasJoinedAsStandby
+                    && !sentMessages.contains(message)) {
+                recordOutput("answer " + getName());
+            }
             sentMessages.add(message);
         }
 
@@ -111,7 +124,11 @@ final class FakeEnvironment implements Scheduler, Connector {
                 case CloseCodes.SESSION_ENDED -> "end";
                 default -> "keep";
             };
-            recordOutput("close c" + (connections.indexOf(this) + 1) + " " + kind);
+            recordOutput("close " + getName() + " " + kind);
+        }
+
+        private String getName() {
+            return "c" + (connections.indexOf(this) + 1);
         }
     }
 }

@@ -173,20 +173,32 @@ class PlayerSessionTest implements PlayerListener {
 
     @Test
     void playsOnAStandbyWithoutReconnectingAndReportsEachEventOnce() {
-        session.setStandbyMode(StandbyMode.ALWAYS);
+        first.listener.onMessage(new ServerMessage.Welcome("room", "player", List.of(), "a", false, "a", List.of("b")));
         first.listener.onMessage(new ServerMessage.Ping(8, 60_000));
         while (environment.connections.size() == 1) {
             environment.advanceMillis(1);
         }
         FakeConnection standby = environment.getLastConnection().completeJoin();
+        standby.receivePrompt(1, "first", 0);
         submitAnswer();
         assertThat(standby.sentMessages).endsWith(new ClientMessage.Displayed(1), ANSWER);
+        assertThat(first.listSubmissions()).containsExactly(ANSWER);
         for (FakeConnection connection : environment.connections) {
             connection.receiveRuling(1);
             connection.listener.onMessage(new ServerMessage.JudgedOutcome(1, 1, false, null, null, List.of("a")));
             connection.listener.onMessage(new ServerMessage.JudgedOutcome(1, 2, true, null, null, List.of("a")));
         }
         assertThat(events).containsExactly("ruling 1", "judgement 1", "judgement 2");
+    }
+
+    @Test
+    void reportsProgressOnlyForTheOpenQuestion() {
+        first.receivePrompt(2, "second", 0);
+        first.listener.onMessage(new ServerMessage.Progress(1, 1, 5, 1500));
+        first.listener.onMessage(new ServerMessage.Progress(2, 3, 5, 1500));
+        first.receiveRuling(2);
+        first.listener.onMessage(new ServerMessage.Progress(2, 4, 5, 900));
+        assertThat(events).containsExactly(new ServerMessage.Progress(2, 3, 5, 1500), "ruling 2");
     }
 
     @Test
@@ -236,6 +248,11 @@ class PlayerSessionTest implements PlayerListener {
         assertThat(session.submitAnswer(1, null)).isFalse();
         environment.advanceMillis(700);
         assertThat(first.listSubmissions()).isEmpty();
+    }
+
+    @Override
+    public void onProgress(ServerMessage.Progress progress) {
+        events.add(progress);
     }
 
     @Override

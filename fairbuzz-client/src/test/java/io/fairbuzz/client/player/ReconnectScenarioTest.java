@@ -70,7 +70,8 @@ class ReconnectScenarioTest {
         assertThat(environment.connections)
                 .flatMap(connection -> connection.sentMessages)
                 .filteredOn(ClientMessage.Join.class::isInstance)
-                .containsOnly(JOIN);
+                .map(join -> ((ClientMessage.Join) join).sessionId())
+                .containsOnly(JOIN.sessionId());
     }
 
     private void applyInput(String name, List<String> arguments) throws MalformedMessageException {
@@ -93,7 +94,7 @@ class ReconnectScenarioTest {
             case "open" -> connection.completeHandshake();
             case "welcome" -> {
                 connection.completeHandshake();
-                listener.onMessage(createWelcome(arguments));
+                listener.onMessage(createWelcome(connection, arguments));
             }
             case "ping" -> listener.onMessage(new ServerMessage.Ping(1, Integer.parseInt(arguments.get(0))));
             case "move" ->
@@ -107,13 +108,18 @@ class ReconnectScenarioTest {
         }
     }
 
-    private ServerMessage createWelcome(List<String> arguments) throws MalformedMessageException {
+    private ServerMessage createWelcome(FakeConnection connection, List<String> arguments)
+            throws MalformedMessageException {
         Map<String, Object> fields =
                 new HashMap<>(Map.of("type", "welcome", "room_id", "room", "player_id", "ada", "endpoints", endpoints));
         for (String argument : arguments) {
             String[] pair = argument.split("=", 2);
-            fields.put(pair[0], pair[0].equals("endpoints") ? pair[1].split(",") : pair[1]);
+            String name = pair[0].equals("standby") ? "standby_endpoints" : pair[0];
+            fields.put(name, name.equals("endpoint") ? pair[1] : pair[1].split(","));
         }
+        fields.put(
+                "node",
+                fields.getOrDefault("endpoint", connection.endpoint).toString().replaceFirst(".*[/?]", ""));
         byte[] json = HostJson.encode(fields);
         return ServerMessageCodec.decode(json, 0, json.length);
     }

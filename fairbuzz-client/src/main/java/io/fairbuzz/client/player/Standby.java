@@ -1,0 +1,226 @@
+package io.fairbuzz.client.player;
+
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.CloseCodes;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps at most one standby connection beside a session's main one. scenarios/reconnect/README.md has the policy. */
+final class Standby implements SessionConnection.Owner {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long INITIAL_DELAY_MICROS = 1_000_000;
+
+    /** A failure affects many sessions, and those without a main connection must get their handshakes first. */
+    private static final long DELAY_AFTER_LOSS_MICROS = 10_000_000;
+
+    private static final long INITIAL_BACKOFF_MICROS = 500_000;
+
+    /** Behind a sticky load balancer, every attempt fails. */
+    private static final long MAX_BACKOFF_MICROS = 300_000_000;
+
+    /** A standby that ends sooner counts as a failed attempt, because a full node drops each one. */
+    private static final long STABLE_AGE_MICROS = 60_000_000;
+
+    private static final double MIN_JITTER = 0.2;
+
+    interface Listener {
+        long getReplyTimeoutMicros();
+
+        boolean isSettled();
+
+        void onStandbyMessage(SessionConnection connection, ServerMessage message);
+
+        void onStandbyClose(int closeCode, String reason);
+    }
+
+    private final Listener listener;
+    private final ClientMessage.Join join;
+    private final EndpointList endpoints;
+    private final Connector connector;
+    private final Scheduler scheduler;
+    private final DoubleSupplier random;
+
+    /** In dial order. Empty unless {@link #mainWelcome} offers a standby. */
+    private final List<String> urls = new ArrayList<>(0);
+
+    private @Nullable SessionConnection connection;
+    private @Nullable SessionConnection main;
+    private ServerMessage.@Nullable Welcome mainWelcome;
+
+    /** The {@code main_node} in the join of {@link #connection}. */
+    private String joinedMainNode = "";
+
+    /** The latest question whose prompt has arrived on {@link #connection}, or 0. */
+    private int hedgedQuestion;
+
+    private long backoffMicros = INITIAL_BACKOFF_MICROS;
+    private long nextDialMicros = NEVER;
+
+    Standby(
+            Listener listener,
+            ClientMessage.Join join,
+            EndpointList endpoints,
+            Connector connector,
+            Scheduler scheduler,
+            DoubleSupplier random) {
+        this.listener = listener;
+        this.join = join;
+        this.endpoints = endpoints;
+        this.connector = connector;
+        this.scheduler = scheduler;
+        this.random = random;
+    }
+
+    /**
+     * Dials or replaces the standby of {@code currentMain}, the session's only healthy connection. A welcomed standby is
+     * replaced only between questions, because a reply may still arrive on it. Returns when the next call is due.
+     */
+    long applyPolicy(SessionConnection currentMain, long nowMicros) {
+        if (currentMain.welcome != mainWelcome) {
+            adoptMain(currentMain, nowMicros);
+        }
+        if (connection != null && needsReplacement(connection, nowMicros)) {
+            if (connection.isWelcomed() && !listener.isSettled()) {
+                return NEVER;
+            }
+            if (nowMicros >= connection.overdueMicros
+                    && scheduler.postponeHedge(nowMicros - connection.overdueMicros)) {
+                return nowMicros + ConnectionPool.LOCAL_LAG_CHECK_MICROS;
+            }
+            connection.close(CloseCodes.SURPLUS);
+            handleLoss(connection, nowMicros);
+        }
+        if (connection == null && nowMicros >= nextDialMicros) {
+            dialNextUrl(nowMicros);
+        }
+        return connection == null ? nextDialMicros : connection.overdueMicros;
+    }
+
+    boolean isWelcomed() {
+        return connection != null && connection.isWelcomed();
+    }
+
+    boolean isHealthyAt(String endpoint, long nowMicros) {
+        return connection != null && connection.isHealthy(nowMicros) && connection.endpoint.equals(endpoint);
+    }
+
+    /** Hands over the connection, which must be welcomed. */
+    SessionConnection releaseConnection() {
+        SessionConnection released = Objects.requireNonNull(connection);
+        connection = null;
+        // The next applyPolicy schedules a dial, also if the same main connection has recovered.
+        mainWelcome = null;
+        return released;
+    }
+
+    /** Sends {@code message} if the server has hedged {@code question} on the standby. */
+    void sendIfHedged(int question, ClientMessage message) {
+        if (connection != null && question == hedgedQuestion) {
+            connection.sendMessage(message);
+        }
+    }
+
+    /** A handshake that has not completed can no longer help, and in a browser it would delay the others. */
+    void cancelHandshake() {
+        if (connection != null && !connection.isOpen) {
+            close(CloseCodes.SURPLUS);
+        }
+    }
+
+    void close(int closeCode) {
+        if (connection != null) {
+            releaseConnection().close(closeCode);
+        }
+    }
+
+    void detachTransport() {
+        if (connection != null) {
+            releaseConnection().detachTransport();
+        }
+    }
+
+    @Override
+    public long getReplyTimeoutMicros() {
+        return listener.getReplyTimeoutMicros();
+    }
+
+    @Override
+    public void onOpen(SessionConnection source, long handshakeMicros) {
+        source.sendMessage(join.toStandby(joinedMainNode));
+    }
+
+    @Override
+    public void onMessage(SessionConnection source, ServerMessage message, long nowMicros) {
+        if (message instanceof ServerMessage.Prompt prompt) {
+            hedgedQuestion = prompt.question();
+        } else if (message instanceof ServerMessage.Move move && main != null && !urls.isEmpty()) {
+            setUrls(main, move.endpoints());
+        }
+        listener.onStandbyMessage(source, message);
+    }
+
+    @Override
+    public void onClose(SessionConnection source, int closeCode, String reason) {
+        handleLoss(source, scheduler.getTimeMicros());
+        listener.onStandbyClose(closeCode, reason);
+    }
+
+    private void adoptMain(SessionConnection newMain, long nowMicros) {
+        boolean isPlanned = main == null || main.isMoving;
+        ServerMessage.Welcome welcome = Objects.requireNonNull(newMain.welcome);
+        main = newMain;
+        mainWelcome = welcome;
+        urls.clear();
+        if (welcome.node() != null && !welcome.standbyEndpoints().isEmpty()) {
+            setUrls(newMain, welcome.standbyEndpoints());
+        }
+        backoffMicros = INITIAL_BACKOFF_MICROS;
+        scheduleDial(isPlanned ? INITIAL_DELAY_MICROS : DELAY_AFTER_LOSS_MICROS, nowMicros);
+    }
+
+    private void setUrls(SessionConnection currentMain, List<String> offeredUrls) {
+        urls.clear();
+        urls.addAll(endpoints.listStandbyUrls(offeredUrls, currentMain.dialedUrl, currentMain.endpoint));
+    }
+
+    /** The server accepts a standby on the node that its join names only if there is no other node. */
+    private boolean needsReplacement(SessionConnection standby, long nowMicros) {
+        boolean sharesNode = main != null
+                && standby.isWelcomed()
+                && standby.getNode().equals(main.getNode())
+                && !standby.getNode().equals(joinedMainNode);
+        return sharesNode || nowMicros >= standby.overdueMicros || (standby.isWelcomed() && standby.isMoving);
+    }
+
+    private void handleLoss(SessionConnection lost, long nowMicros) {
+        connection = null;
+        if (nowMicros - lost.dialMicros >= STABLE_AGE_MICROS) {
+            backoffMicros = INITIAL_BACKOFF_MICROS;
+        }
+        boolean isPlanned = lost.isMoving || (main != null && lost.getNode().equals(main.getNode()));
+        boolean isFailure = lost.isWelcomed() && !isPlanned;
+        long delayMicros = Math.max(backoffMicros, isFailure ? DELAY_AFTER_LOSS_MICROS : 0);
+        backoffMicros = Math.min(2 * backoffMicros, MAX_BACKOFF_MICROS);
+        scheduleDial(delayMicros, nowMicros);
+    }
+
+    private void scheduleDial(long maxDelayMicros, long nowMicros) {
+        nextDialMicros = urls.isEmpty()
+                ? NEVER
+                : nowMicros + Math.round(maxDelayMicros * (MIN_JITTER + (1 - MIN_JITTER) * random.getAsDouble()));
+    }
+
+    private void dialNextUrl(long nowMicros) {
+        connection =
+                new SessionConnection(this, scheduler, urls.get(0), nowMicros, ConnectionPool.ATTEMPT_TIMEOUT_MICROS);
+        Collections.rotate(urls, -1);
+        joinedMainNode = Objects.requireNonNull(main).getNode();
+        hedgedQuestion = 0;
+        connection.openStandbyTransport(connector);
+    }
+}

@@ -1,0 +1,25 @@
+# The standby connection in the player clients
+
+The policy is in [scenarios/reconnect](../../scenarios/reconnect/README.md).
+
+## Why 0.4.0's standby could not be the default
+
+With 6,000 players on the links of `cuvette_62k`, four rounds and three nodes, `--standby always` made 30,086 reconnections.
+`fairbuzz_gateway_rebalancing_moves_total` showed the cause: the nodes sent MOVES moves in that run.
+A join did not say that it was a standby, so each node saw half of its connections as misplaced, and asked them to move to
+the primary's node. The client already had a connection there, so it closed the moving one and dialed another node, which did the same.
+Only the limit of two moves for each player and node ended the loop. The generator also counted each first standby dial as a reconnection.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Where the role lives | A flag on the pool's connections; a separate `Standby` that hands its connection to the pool | Separate. Every rule of the pool would have needed an exception for the flag |
+| When a promoted connection is healthy | At once; at its next frame; at a new `welcome` | The welcome. Both connections often fail together, and trusting the standby would delay the first dial by 2 s. A hedge's ping may have been in flight, and states an interval of 20 s |
+| Whether to dial beside a promotion | Always; never; on slow links | On slow links, where the reconnect allowance has no slack. A fast link waits 1 s, so a killed node causes no burst of handshakes |
+| When to dial the next standby | At once; after the question; within 2 to 10 s | 2 to 10 s. A lost node of three takes a connection from two thirds of the players, and a ruling would start all their dials together |
+| A standby closed with 4001 | End the session; retry | Retry. A token may expire between the two joins, and a ban also closes the main connection |
+| Private node URLs behind a load balancer | Probe each; compare origins | Compare origins, which costs no request. Dialing the balancer first in all cases would be wrong where the nodes share its address, because a browser queues handshakes behind a hung one |
+
+A shared scenario found one mistake before any process ran: after a handoff in which the old main connection recovered,
+the next standby was dialed at once, since no new welcome had restarted the delay.
