@@ -246,6 +246,10 @@ export class Session {
     this.#checkpoint?.recordRound(round.createArrivalSnapshot());
     this.summary = updateSummary(this.summary, prompt);
     const mediaDisplay = this.#media.presentMedia(prompt);
+    // A sound that a hidden tab has played counts as a display.
+    mediaDisplay?.then((displayedAtMs) => {
+      if (displayedAtMs !== undefined) this.#checkpoint?.recordPresentation(question);
+    });
     this.#emitEvent('prompt', prompt);
     round.start(mediaDisplay);
   }
