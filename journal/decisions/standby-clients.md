@@ -5,10 +5,11 @@ The policy is in [scenarios/reconnect](../../scenarios/reconnect/README.md).
 ## Why 0.4.0's standby could not be the default
 
 With 6,000 players on the links of `cuvette_62k`, four rounds and three nodes, `--standby always` made 30,086 reconnections.
-`fairbuzz_gateway_rebalancing_moves_total` showed the cause: the nodes sent MOVES moves in that run.
+`fairbuzz_gateway_rebalancing_moves_total` showed the cause: in a second run, the nodes sent 23,576 moves for 29,705 reconnections.
+With `--standby off` there were 50 reconnections, and the CPU time for each answer was 1.7 ms instead of 4.9 ms.
 A join did not say that it was a standby, so each node saw half of its connections as misplaced, and asked them to move to
 the primary's node. The client already had a connection there, so it closed the moving one and dialed another node, which did the same.
-Only the limit of two moves for each player and node ended the loop. The generator also counted each first standby dial as a reconnection.
+Only the limit of two moves for each player and node ended the loop. The generator also counted each of the 6,079 first standby dials as a reconnection.
 
 ## Decisions
 
