@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { createDecipheriv } from 'node:crypto';
 import { test } from 'node:test';
 import { sealMedia } from '../../host-client/index.js';
+import { hashSessionId } from '../../sdk/session-hash.js';
 import { FakeBrowser } from './fake-browser.js';
 /** @import { Player, PlayerEvents } from '../../sdk/index.js' */
 
@@ -113,6 +114,28 @@ test('accepts a press that a busy page dispatches before its timers', (context) 
   player.answer(browser.createInputEvent());
   assert.equal(events.answer[0].reaction_us, 460_000);
 });
+
+for (const [kind, { bytes, key }, expectedUs] of /** @type {const} */ ([
+  ['image', IMAGE, 0],
+  ['sound', SOUND, 700_000],
+])) {
+  test(`a new tab resumes at ${expectedUs} us after a hidden tab presented the ${kind}`, async (context) => {
+    const { browser, requests, player, socket } = joinPlayer(context);
+    browser.document.hidden = true;
+    socket.deliverPrompt({ prompt: { sealed_media: { url: FIRST_URL, key } } });
+    await waitForEvent(player, 'media');
+    requests[0].respond(bytes);
+    await waitForEvent(player, 'media');
+    await new Promise(setImmediate);
+    browser.advanceTime(700);
+    player.close();
+    browser.document.hidden = false;
+    const earlierSessions = [hashSessionId(socket.getSent('join')[0].session_id)];
+    const newTab = browser.startRound({ elapsed_us: 800_000, earlier_sessions: earlierSessions });
+    newTab.player.answer(browser.createInputEvent());
+    assert.equal(newTab.events.answer[0].reaction_us, expectedUs);
+  });
+}
 
 test('downloads in order, retries a stall, and follows only newer lists', async (context) => {
   const { browser, requests, player, socket } = joinPlayer(context);
