@@ -1,5 +1,6 @@
 package io.fairbuzz.cli.load;
 
+import io.fairbuzz.loadtest.report.CpuCosts;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import java.io.IOException;
 import java.util.List;
@@ -15,6 +16,6 @@ final class MergeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         OutputDirectory output = options.getOutput(options.readWorkload());
-        return LoadCommand.printReport(output.mergeResults(null, List.of()), output);
+        return LoadCommand.printReport(output.mergeResults(null, CpuCosts.UNMEASURED, List.of()), output);
     }
 }

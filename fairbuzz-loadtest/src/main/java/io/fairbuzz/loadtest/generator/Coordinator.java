@@ -3,6 +3,7 @@ package io.fairbuzz.loadtest.generator;
 import io.fairbuzz.loadtest.faults.FaultEvent;
 import io.fairbuzz.loadtest.faults.FaultInjector;
 import io.fairbuzz.loadtest.generator.WorkerMessage.Phase;
+import io.fairbuzz.loadtest.report.CpuCosts;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import io.fairbuzz.loadtest.report.Report;
 import io.fairbuzz.loadtest.report.ServerUsage;
@@ -13,6 +14,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,17 +61,24 @@ public record Coordinator(
             }
             workers.awaitPhaseEnd(Phase.PLAY, startAt - 50_000);
             ServerUsage startUsage = sampleUsage();
+            CpuSampler sampler = new CpuSampler(
+                    workload, ServerUsage.listPids(ClusterManifest.readFile(manifestFile)), workers.listPids());
+            FutureTask<CpuCosts> costs = new FutureTask<>(() -> sampler.measureCosts(startAt));
+            Thread.ofPlatform().daemon().name("cpu-sampler").start(costs);
             followRounds(workers, startAt);
             List<FaultEvent> faults = injector == null ? List.of() : injector.awaitCompletion();
             ServerUsage usage = sampleUsage()
                     .subtractSample(startUsage, injector == null ? Duration.ZERO : injector.getKilledCpuTime());
+            CpuCosts measuredCosts = costs.get();
             log.accept("Reading every ruling from every replica and checking the history");
             workers.sendLine("");
             workers.awaitPhaseEnd(Phase.CHECK, Long.MAX_VALUE);
             if (injector != null && keepsCluster) {
                 injector.restoreDirectRoutes();
             }
-            return output.mergeResults(usage, faults);
+            return output.mergeResults(usage, measuredCosts, faults);
+        } catch (ExecutionException exception) {
+            throw new IOException("cannot measure the CPU time", exception);
         }
     }
 

@@ -2,6 +2,7 @@ package io.fairbuzz.loadtest.generator;
 
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A monotonic clock in microseconds since the epoch. It reads the wall clock once, so that workers share a time base
@@ -14,6 +15,10 @@ final class RunClock {
 
     static long getTimeMicros() {
         return OFFSET_MICROS + System.nanoTime() / 1000;
+    }
+
+    static void sleepUntil(long timeMicros) throws InterruptedException {
+        TimeUnit.MICROSECONDS.sleep(timeMicros - getTimeMicros());
     }
 
     static long convertToNanoTime(long timeMicros) {

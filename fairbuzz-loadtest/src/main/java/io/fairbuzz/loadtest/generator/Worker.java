@@ -135,7 +135,7 @@ final class Worker implements AutoCloseable {
         loops.forEach(loop -> loop.scheduleRounds(startAt));
         listHostedRooms().forEach(room -> startJudgementsIfDrawn(room.getHistory()));
         // Round 1 must find the host's connections open, as later rounds do.
-        sleepUntil(startAt - 1_500_000);
+        RunClock.sleepUntil(startAt - 1_500_000);
         listHostedRooms().stream()
                 .collect(Collectors.toMap(room -> room.getHistory().primary, room -> room, (first, _) -> first))
                 .values()
@@ -143,7 +143,7 @@ final class Worker implements AutoCloseable {
         if (workload.roundIntervalMicros() >= MIN_COLLECTION_INTERVAL_MICROS) {
             // An empty young generation at the start of each round keeps collections out of its burst.
             for (int round = 1; round <= workload.roundCount(); round++) {
-                sleepUntil(startAt + workload.getRoundStartMicros(round) - COLLECTION_LEAD_MICROS);
+                RunClock.sleepUntil(startAt + workload.getRoundStartMicros(round) - COLLECTION_LEAD_MICROS);
                 System.gc();
             }
         }
@@ -151,7 +151,7 @@ final class Worker implements AutoCloseable {
                 + workload.joinEvents().stream()
                         .mapToLong(event -> event.startMicros() + event.durationMicros())
                         .reduce(workload.getLastWindowEndMicros(), Math::max);
-        sleepUntil(endAt + POLL_INTERVAL_MILLIS * 1000);
+        RunClock.sleepUntil(endAt + POLL_INTERVAL_MILLIS * 1000);
         visitPlayers(SimulatedPlayer::cancelJoin);
         BooleanSupplier isSettled =
                 () -> rooms.stream().allMatch(RoomHost::isSettled) && matchAllPlayers(SimulatedPlayer::isSettled);
@@ -267,10 +267,6 @@ final class Worker implements AutoCloseable {
         return inputs.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_ROOM_REQUESTS, blockingFunction))
                 .toList();
-    }
-
-    private static void sleepUntil(long time) throws InterruptedException {
-        TimeUnit.MICROSECONDS.sleep(time - RunClock.getTimeMicros());
     }
 
     private static boolean waitUntil(BooleanSupplier condition, long deadlineAt) throws InterruptedException {

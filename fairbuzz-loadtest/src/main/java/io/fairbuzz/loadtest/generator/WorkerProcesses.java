@@ -72,6 +72,10 @@ final class WorkerProcesses implements AutoCloseable {
         return true;
     }
 
+    synchronized List<Long> listPids() {
+        return processes.stream().map(Process::pid).toList();
+    }
+
     synchronized Progress.Totals sumTotals() {
         return totalsByWorker.values().stream().reduce(Progress.Totals.ZERO, Progress.Totals::addTotals);
     }

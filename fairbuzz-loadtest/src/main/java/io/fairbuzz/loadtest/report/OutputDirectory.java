@@ -50,7 +50,8 @@ public record OutputDirectory(Path path, Workload workload, int workerCount) {
     }
 
     /** Merges the files of all workers into report.json and rooms.csv. */
-    public Report mergeResults(@Nullable ServerUsage usage, List<FaultEvent> faults) throws IOException {
+    public Report mergeResults(@Nullable ServerUsage usage, CpuCosts costs, List<FaultEvent> faults)
+            throws IOException {
         boolean hasSharedRooms = new Population(workload, workerCount).getSharedRoomCount() > 0;
         RunIdentity expectedRun = identifyRun(readSummary(0).run().startAt());
         Summary total = new Summary();
@@ -70,7 +71,7 @@ public record OutputDirectory(Path path, Workload workload, int workerCount) {
         Map<Integer, RoomHistory> sharedRooms = new TreeMap<>();
         parts.forEach(part -> sharedRooms.merge(part.roomIndex, part, RoomHistory::addPart));
         sharedRooms.values().forEach(room -> total.addRoom(room, workload));
-        Report report = Report.buildReport(workload, total, expectedRun.startAt(), usage, faults);
+        Report report = Report.buildReport(workload, total, expectedRun.startAt(), usage, costs, faults);
         Files.write(path.resolve("rooms.csv"), total.roomRows);
         Files.writeString(path.resolve("report.json"), report.json().toPrettyString() + "\n");
         return report;

@@ -21,7 +21,12 @@ public record Report(ObjectNode json) {
 
     /** {@code usage} is null if the nodes ran on other machines. */
     static Report buildReport(
-            Workload workload, Summary summary, long startAt, @Nullable ServerUsage usage, List<FaultEvent> faults) {
+            Workload workload,
+            Summary summary,
+            long startAt,
+            @Nullable ServerUsage usage,
+            CpuCosts costs,
+            List<FaultEvent> faults) {
         ObjectNode json = HostJson.MAPPER.createObjectNode();
         json.put("format_version", FORMAT_VERSION).put("name", workload.name()).put("seed", workload.seed());
         json.put("rooms", workload.roomCount()).put("players", workload.playerCount());
@@ -39,6 +44,9 @@ public record Report(ObjectNode json) {
                         && json.path("postponed_hedges").asLong() == 0);
         json.put("peak_answers_per_300ms", computePeakCount(summary, Long.MIN_VALUE, Long.MAX_VALUE));
         putUsage(json, usage, summary.findings.sumCounts(Findings.Counter.ANSWERS));
+        json.put("server_burst_cpu_us", costs.serverBurstMicros())
+                .put("server_idle_cpu_us", costs.serverIdleMicrosPerSecond())
+                .put("generator_burst_cpu_us", costs.generatorBurstMicros());
         putFaults(json, summary, faults);
         for (int round = 1; round <= workload.roundCount(); round++) {
             ObjectNode roundJson = json.withArrayProperty("rounds").addObject().put("round", round);
@@ -83,6 +91,7 @@ public record Report(ObjectNode json) {
                 "wall_time_limit_rulings",
                 "seats_refused"));
         lines.add(formatFields("server_cpu_us_per_answer", "server_cores", "server_rss_mb"));
+        lines.add(formatFields("server_burst_cpu_us", "server_idle_cpu_us", "generator_burst_cpu_us"));
         if (!json.path("latencies_valid").asBoolean()) {
             lines.add("The latencies are invalid: the generator's own p99 lag exceeds 10 ms, or it postponed hedges.");
         }

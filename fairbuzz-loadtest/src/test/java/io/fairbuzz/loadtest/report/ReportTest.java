@@ -96,7 +96,9 @@ class ReportTest {
         OutputDirectory output = new OutputDirectory(directory, workload, 1);
         output.writeWorkerResults(0, START_AT, List.of(fixture.room, new RoomFixture().room));
         JsonNode report = output.mergeResults(
-                        null, List.of(new FaultEvent(workload.faults().getFirst(), List.of("n2"), 0)))
+                        null,
+                        CpuCosts.UNMEASURED,
+                        List.of(new FaultEvent(workload.faults().getFirst(), List.of("n2"), 0)))
                 .json();
         assertThat(report.at("/rounds/0/ruling_wait_ms/count").asInt()).isEqualTo(6);
         assertThat(report.at("/faults/0/ruling_wait_ms/count").asInt()).isEqualTo(3);
@@ -114,7 +116,10 @@ class ReportTest {
         OutputDirectory output = new OutputDirectory(directory, createWorkload(workloadFields), 2);
         output.writeWorkerResults(0, START_AT, List.of(fixture.room));
         output.writeWorkerResults(1, secondStartAt, List.of(secondRoom));
-        return output.mergeResults(new ServerUsage(Duration.ofMillis(3), Duration.ofMillis(6), 1024), List.of())
+        return output.mergeResults(
+                        new ServerUsage(Duration.ofMillis(3), Duration.ofMillis(6), 1024),
+                        CpuCosts.UNMEASURED,
+                        List.of())
                 .json();
     }
 }
