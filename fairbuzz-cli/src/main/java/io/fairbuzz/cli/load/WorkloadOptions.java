@@ -54,8 +54,8 @@ final class WorkloadOptions {
     @Option(
             names = "--standby",
             paramLabel = "MODE",
-            description = "Which players keep a connection to a second node: off (default), slow_links or always.")
-    StandbyMode standbyMode = StandbyMode.OFF;
+            description = "Which players keep a connection to a second node: always (default), slow_links or off.")
+    StandbyMode standbyMode = StandbyMode.ALWAYS;
 
     Workload readWorkload() throws IOException {
         Workload workload = WorkloadFile.readWorkload(requireOption(workloadFile, "--workload"), roundCount);

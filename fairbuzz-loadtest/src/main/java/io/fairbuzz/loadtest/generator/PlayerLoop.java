@@ -48,6 +48,7 @@ final class PlayerLoop implements Scheduler {
     private final List<SimulatedPlayer> players = new ArrayList<>();
     private final Queue<SimulatedPlayer> pendingJoins = new ArrayDeque<>();
     private long startAt = RunClock.getTimeMicros() + UNKNOWN_START_DELAY_MICROS;
+    private boolean hasStartTime;
 
     PlayerLoop(WorkerOptions options) throws SSLException {
         IoHandlerFactory ioHandlers = Epoll.isAvailable()
@@ -105,6 +106,10 @@ final class PlayerLoop implements Scheduler {
         return startAt;
     }
 
+    boolean hasStartTime() {
+        return hasStartTime;
+    }
+
     void joinNextPlayer() {
         SimulatedPlayer player = pendingJoins.poll();
         if (player != null) {
@@ -148,7 +153,10 @@ final class PlayerLoop implements Scheduler {
     }
 
     void scheduleRounds(long firstRoundAt) {
-        eventLoop.execute(() -> startAt = firstRoundAt);
+        eventLoop.execute(() -> {
+            startAt = firstRoundAt;
+            hasStartTime = true;
+        });
         visitPlayers(SimulatedPlayer::scheduleEvents);
     }
 

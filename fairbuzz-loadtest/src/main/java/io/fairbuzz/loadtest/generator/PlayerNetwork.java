@@ -28,6 +28,10 @@ final class PlayerNetwork {
         return connections;
     }
 
+    long countJoinedConnections() {
+        return connections.stream().filter(DelayedConnection::isJoined).count();
+    }
+
     DelayedConnection openConnection(String url, Connection.Listener listener) {
         connections.removeIf(DelayedConnection::isClosed);
         DelayedConnection connection = connector.openConnection(url, listener);

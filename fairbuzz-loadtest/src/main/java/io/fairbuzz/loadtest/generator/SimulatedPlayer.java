@@ -54,6 +54,7 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     private int reloadCount;
     private volatile @Nullable String endpoint;
     private boolean welcomed;
+    private boolean expectsStandby;
     private boolean joinCancelled;
 
     SimulatedPlayer(
@@ -168,7 +169,12 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     }
 
     boolean hasJoinedIfInitial() {
-        return welcomed || !record.initial || recorder.isSeatRefused();
+        return (welcomed && !isAwaitingStandby()) || !record.initial || recorder.isSeatRefused();
+    }
+
+    /** A second dial shows that a node has refused the standby. */
+    private boolean isAwaitingStandby() {
+        return expectsStandby && record.standbyDialCount <= 1 && network.countJoinedConnections() < 2;
     }
 
     /** Returns whether the player expects no further welcome, reply or ruling. */
@@ -200,6 +206,8 @@ final class SimulatedPlayer implements PlayerListener, Connector {
         departures.handleWelcome();
         if (!welcomed) {
             welcomed = true;
+            expectsStandby = standbyMode == StandbyMode.ALWAYS
+                    && !welcome.standbyEndpoints().isEmpty();
             progress.joinCount().increment();
             loop.joinNextPlayer();
         }
@@ -280,7 +288,7 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     /** The initial joins precede the measurement, so a stalled link must not postpone round 1. */
     private long drawOneWayMicros(long time) {
         long delayMicros = link.drawOneWayMicros(time - loop.getStartAt());
-        return (record.initial && record.welcomeReadAt == 0)
+        return (record.initial && (record.welcomeReadAt == 0 || (!loop.hasStartTime() && isAwaitingStandby())))
                 ? Math.min(delayMicros, MAX_INITIAL_JOIN_DELAY_MICROS)
                 : delayMicros;
     }
@@ -294,6 +302,16 @@ final class SimulatedPlayer implements PlayerListener, Connector {
             recorder.recordConnectionAttempt();
         }
         departures.handleDial();
+        return dialEndpoint(url, listener);
+    }
+
+    @Override
+    public Connection openStandbyConnection(String url, Connection.Listener listener) {
+        record.standbyDialCount++;
+        return dialEndpoint(url, listener);
+    }
+
+    private Connection dialEndpoint(String url, Connection.Listener listener) {
         return network.openConnection(
                 url, reloadCount == 0 ? listener : new ReloadedPage(listener, record, loop, traits.clockRate()));
     }
