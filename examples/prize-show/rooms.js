@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
+import { isAwaitingJoin } from './invitations.js';
 import { listRunnerUpReviews, selectQualifiers } from './knock-out.js';
 import { ignoreErrorCode, settleHeldPayouts } from './payouts.js';
 import { listReviews } from './reviews.js';
@@ -130,10 +131,8 @@ async function invitePlayers(host, roomId, roomIndex, playerIds) {
     const joinUrl = `${host.url}/play#token=${grant.token}`;
     console.log(JSON.stringify({ room_index: roomIndex, player_id: grant.player_id, join_url: joinUrl }));
   }
-  await waitUntil(async () => {
-    const room = await host.getRoom(roomId);
-    return room.closed || room.player_count >= grants.length;
-  });
+  const invitedIds = new Set(grants.map(({ player_id }) => player_id));
+  await waitUntil(async () => (await host.getRoom(roomId)).closed || !(await isAwaitingJoin(host, roomId, invitedIds)));
 }
 
 /**
