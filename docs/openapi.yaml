@@ -200,7 +200,10 @@ paths:
     post:
       operationId: openQuestions
       summary: Open one question in many rooms
-      description: The request may take 1 MiB, and the question's size times the number of rooms 20 MiB. Check the status of each result.
+      description: >-
+        The request may take 1 MiB, and the question's size times the number of rooms 20 MiB. Check the status of each result.
+        While a ruling is withheld, the room's next opening, its close and its deletion wait for up to 25 s, and then get 503
+        ruling_withheld.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BulkOpenRequest"}}}
@@ -566,7 +569,12 @@ paths:
 
 components:
   securitySchemes:
-    apiKey: {type: http, scheme: bearer, description: A key of api_keys or read_only_api_keys.}
+    apiKey:
+      type: http
+      scheme: bearer
+      description: >-
+        A key of api_keys or read_only_api_keys. A read-only key gets neither correct_choices nor any answer's choice of an open
+        question, and sees a question as open while its ruling is withheld.
   parameters:
     RoomId: {name: room_id, in: path, required: true, schema: {type: string}}
     Question: {name: question, in: path, required: true, schema: {type: integer, format: int32, minimum: 1}}
@@ -775,6 +783,7 @@ components:
         usual_round_trip_us: {type: integer, format: int64}
         predicted_delay_ms: {type: integer}
         unexplained_delay_ms: {type: integer}
+        may_follow_reveal: {type: boolean, description: "Another room of the bulk opening may have revealed the correct choices first."}
         prompt_delay_ms: {type: integer, description: "The longest possible time from the room's first prompt to the start of round_trip_us."}
         allowance_ms: {type: integer}
         pause_ms: {type: integer}
@@ -882,6 +891,25 @@ components:
       properties:
         rooms: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/OpenedQuestion"}}
         body: {$ref: "#/components/schemas/Question"}
+        publish:
+          description: >-
+            When players, spectators and read-only keys get each ruling. The default is after_window with correct_choices,
+            and otherwise immediately.
+          type: string
+          enum: [after_window, immediately]
+        other_rooms:
+          description: >-
+            Some of the rooms in which another batch or an earlier attempt opens this question. This request does not open them.
+            An answer that may follow one of their rulings is no verified win.
+          type: array
+          maxItems: 1000
+          items: {$ref: "#/components/schemas/QuestionId"}
+    QuestionId:
+      type: object
+      required: [room_id, question]
+      properties:
+        room_id: {type: string}
+        question: {type: integer, minimum: 1}
     BulkOpenResponse:
       type: object
       required: [results]
@@ -898,7 +926,7 @@ components:
         code: {type: string}
         detail: {type: string}
     QuestionState:
-      description: Has the counts and the age while it is open, and the outcome afterward.
+      description: Has the counts and the age while it takes answers, and the outcome once it is not open.
       type: object
       required: [room_id, question, open]
       properties:
@@ -1114,12 +1142,12 @@ components:
           description: >-
             Match on this, not on detail. The status is 400 for invalid_*, 401 for unauthorized, 403 for read_only_key,
             404 for *_not_found, 405 for method_not_allowed, 410 for room_deleted and not_in_backup, 413 for too_large,
-            429 for overloaded, 500 for internal_error, 503 for unavailable, restore_incomplete and data_may_be_lost, and
-            otherwise 409.
+            429 for overloaded, 500 for internal_error, 503 for unavailable, restore_incomplete, ruling_withheld and
+            data_may_be_lost, and otherwise 409.
           type: string
           enum: [invalid_request, invalid_json, invalid_field, unauthorized, read_only_key, route_not_found,
             room_not_found, question_not_found, feed_not_found, node_not_found, method_not_allowed, body_differs,
             previous_question_open, question_out_of_order, room_read_only, drain_refused, not_in_backup, too_large,
             overloaded, internal_error, unavailable, player_not_found, room_closed, question_open, too_many_judgements,
             stale_fencing_token, room_deleted, checkpoint_lost, import_refused, restore_incomplete, upgrade_incomplete,
-            data_may_be_lost]
+            data_may_be_lost, ruling_withheld]

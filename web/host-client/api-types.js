@@ -49,6 +49,7 @@
 
 /** @typedef {{room_id: string, question: number}} QuestionId */
 /** @typedef {QuestionId & {allowed_players?: string[]}} RoomOpening Its list replaces that of the body. */
+/** @typedef {'after_window' | 'immediately'} Publication When all but hosts get a bulk opening's rulings. */
 /** @typedef {QuestionId & {status: number, code?: string, detail?: string}} OpenResult */
 
 /**

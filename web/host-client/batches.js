@@ -5,6 +5,9 @@ export const MAX_BATCH_SIZE = 1000;
 const MAX_REQUEST_BYTES = 1024 * 1024;
 /** The limit on the product of a bulk opening's room count and body size. */
 const MAX_BULK_OPEN_BYTES = 20 * 1024 * 1024;
+const SAMPLED_ROOM_COUNT = 16;
+/** For `publish`, and two samples in `other_rooms`. */
+const RESERVED_BYTES = 8192;
 
 /**
  * @param {Api.RoomOpening[]} rooms
@@ -13,7 +16,21 @@ const MAX_BULK_OPEN_BYTES = 20 * 1024 * 1024;
 export function splitBulkOpening(rooms, body) {
   const bodyBytes = countJsonBytes({ rooms: [], body });
   const batchSize = Math.max(1, Math.min(MAX_BATCH_SIZE, Math.floor(MAX_BULK_OPEN_BYTES / bodyBytes)));
-  return splitArray('rooms', rooms, batchSize).flatMap((batch) => splitOpenings(batch, MAX_REQUEST_BYTES - bodyBytes));
+  const maxRoomBytes = MAX_REQUEST_BYTES - bodyBytes - RESERVED_BYTES;
+  return splitArray('rooms', rooms, batchSize).flatMap((batch) => splitOpenings(batch, maxRoomBytes));
+}
+
+/**
+ * Returns evenly spaced rooms, starting with the first.
+ * @param {Api.QuestionId[]} rooms
+ * @returns {Api.QuestionId[]}
+ */
+export function sampleRooms(rooms) {
+  const length = Math.min(SAMPLED_ROOM_COUNT, rooms.length);
+  return Array.from({ length }, (_, index) => {
+    const { room_id, question } = rooms[Math.floor((index * rooms.length) / length)];
+    return { room_id, question };
+  });
 }
 
 /**

@@ -1,4 +1,4 @@
-import { MAX_BATCH_SIZE, splitArray, splitBulkOpening } from './batches.js';
+import { MAX_BATCH_SIZE, sampleRooms, splitArray, splitBulkOpening } from './batches.js';
 import { hasErrorCode, HostApiError } from './errors.js';
 import { sleep } from './timers.js';
 import { checkTimeout, computeBackoffMs, RETRYABLE_STATUSES, RetryingTransport } from './transport.js';
@@ -197,14 +197,17 @@ export class HostClient {
 
   /**
    * Opens `body` in any number of rooms. Check each result, in the order of `rooms`: status 200 or 201 means open.
+   * With `correct_choices`, players get the rulings after the answer window, unless `publish` is `'immediately'`.
    * @param {Api.RoomOpening[]} rooms
    * @param {Api.QuestionBody} body
-   * @param {CallOptions} [options]
+   * @param {CallOptions & {publish?: Api.Publication}} [options]
    * @returns {Promise<Api.OpenResult[]>}
    */
   async openQuestions(rooms, body, options) {
     const batches = splitBulkOpening(rooms, body);
-    return (await Promise.all(batches.map((batch) => this.#openBatch(batch, body, options)))).flat();
+    const { publish, ...callOptions } = options ?? {};
+    const shared = { body, publish, other_rooms: batches.length > 1 ? sampleRooms(rooms) : [] };
+    return (await Promise.all(batches.map((batch) => this.#openBatch(batch, shared, callOptions)))).flat();
   }
 
   /**
@@ -512,10 +515,10 @@ export class HostClient {
   /**
    * Repeats the request for the rooms whose result is retryable, until the timeout.
    * @param {Api.RoomOpening[]} batch
-   * @param {Api.QuestionBody} body
+   * @param {SharedOpening} shared
    * @param {CallOptions} [options]
    */
-  async #openBatch(batch, body, options) {
+  async #openBatch(batch, shared, options) {
     const deadlineMs = performance.now() + checkTimeout('timeoutMs', options?.timeoutMs ?? this.#transport.timeoutMs);
     /** @type {Api.OpenResult[]} */
     const results = [];
@@ -524,7 +527,9 @@ export class HostClient {
     for (let attemptCount = 1; ; attemptCount++) {
       const rooms = pendingIndexes.map((index) => batch[index]);
       const attemptOptions = { ...keyedOptions, timeoutMs: Math.max(1, deadlineMs - performance.now()) };
-      const response = await this.#callApi('POST', '/v1/questions', attemptOptions, { rooms, body }).catch((error) => {
+      const openedRooms = results.filter(({ status }) => status < 300);
+      const request = createBulkOpening(rooms, shared, openedRooms);
+      const response = await this.#callApi('POST', '/v1/questions', attemptOptions, request).catch((error) => {
         if (attemptCount === 1 || !(error instanceof HostApiError)) throw error;
       });
       if (!response) return results; // The other rooms have opened, and these keep their retryable status.
@@ -534,6 +539,20 @@ export class HostClient {
       await sleep(computeBackoffMs(attemptCount), options?.signal);
     }
   }
+}
+
+/** @typedef {{body: Api.QuestionBody, publish?: Api.Publication, other_rooms: Api.QuestionId[]}} SharedOpening */
+
+/**
+ * The rooms that other requests open tell the service how soon a ruling can reveal the correct choices.
+ * @param {Api.RoomOpening[]} rooms
+ * @param {SharedOpening} shared The fields that all requests of one call have.
+ * @param {Api.QuestionId[]} openedRooms Those that earlier attempts have opened.
+ */
+function createBulkOpening(rooms, { body, publish, other_rooms }, openedRooms) {
+  const otherRooms = [...other_rooms, ...sampleRooms(openedRooms)];
+  const withholds = publish ? publish === 'after_window' : Boolean(body.correct_choices?.length);
+  return { rooms, body, publish, other_rooms: withholds && otherRooms.length > 0 ? otherRooms : undefined };
 }
 
 /**

@@ -260,6 +260,34 @@ test('splits a bulk opening, and retries only the rooms that were unavailable', 
   assert.equal(new Set(node.requests.map(({ query }) => query.idempotency_key)).size, 2, 'one key for each batch');
 });
 
+test("batches and retries of a withheld opening name each other's rooms", async (context) => {
+  const node = await startFakeNode(context, ({ body }) => ({
+    body: {
+      results: body.rooms.map((/** @type {any} */ room) => ({
+        ...room,
+        status: body.rooms.length === 2 && room.room_id === 'r1001' ? 503 : 201,
+      })),
+    },
+  }));
+  const rooms = Array.from({ length: 1002 }, (_, index) => ({ room_id: `r${index}`, question: 1 }));
+  const body = { prompt: 'Go', correct_choices: ['a'] };
+  const host = createHost([node]);
+
+  await host.openQuestions(rooms, body);
+  const requests = node.requests.splice(0).map((request) => request.body);
+  assert.deepEqual(
+    requests.map(({ other_rooms }) => other_rooms[0]),
+    Array(3).fill(rooms[0]),
+  );
+  assert.deepEqual(requests.find((request) => request.rooms.length === 1).other_rooms.at(-1), rooms[1000]);
+
+  await host.openQuestions(rooms, body, { publish: 'immediately' });
+  assert.deepEqual(
+    node.requests.map((request) => [request.body.publish, request.body.other_rooms]),
+    Array(3).fill(['immediately', undefined]),
+  );
+});
+
 test('splits allowlists by request size, and keeps them in a retry', async (context) => {
   const failures = [503];
   const node = await startFakeNode(context, ({ body }) => ({

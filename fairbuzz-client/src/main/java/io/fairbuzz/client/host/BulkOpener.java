@@ -6,6 +6,8 @@ import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.BulkOpenRoom;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.HostLimits;
+import io.fairbuzz.protocol.host.OpenedQuestion;
+import io.fairbuzz.protocol.host.Publication;
 import io.fairbuzz.protocol.host.QuestionBody;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
@@ -17,11 +19,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Splits a bulk opening into requests within the API's limits, and repeats each for its retryable results. */
 final class BulkOpener {
     private static final Executor RETRY_DELAY =
             CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Runnable::run);
+
+    private static final int SAMPLED_ROOM_COUNT = 16;
+
+    /** For {@code publish}, and two samples in {@code other_rooms}. */
+    private static final long RESERVED_BYTES = 8_192;
 
     private final RetryingTransport transport;
     private final Duration retryTimeout;
@@ -31,18 +40,45 @@ final class BulkOpener {
         this.retryTimeout = retryTimeout;
     }
 
-    CompletableFuture<List<BulkOpenResult>> openQuestions(List<BulkOpenRoom> rooms, QuestionBody body) {
-        long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+    /** What all requests of one call share. {@code sampledRooms} is empty if one request holds every room. */
+    private record Call(
+            QuestionBody body, @Nullable Publication publish, List<OpenedQuestion> sampledRooms, long deadlineNanos) {
+        /** The rooms that other requests open tell the service how soon a ruling can reveal the correct choices. */
+        BulkOpenRequest createRequest(List<BulkOpenRoom> rooms, List<BulkOpenRoom> openedRooms) {
+            List<OpenedQuestion> otherRooms = Stream.concat(sampledRooms.stream(), sampleRooms(openedRooms).stream())
+                    .distinct()
+                    .toList();
+            boolean withholds = publish == null ? body.correctChoices() != null : publish == Publication.AFTER_WINDOW;
+            return new BulkOpenRequest(rooms, body, publish, withholds && !otherRooms.isEmpty() ? otherRooms : null);
+        }
+    }
 
+    CompletableFuture<List<BulkOpenResult>> openQuestions(
+            List<BulkOpenRoom> rooms, QuestionBody body, @Nullable Publication publish) {
+        List<List<BulkOpenRoom>> batches = splitRooms(rooms, body);
+        Call call = new Call(
+                body,
+                publish,
+                batches.size() > 1 ? sampleRooms(rooms) : List.of(),
+                System.nanoTime() + retryTimeout.toNanos());
         CompletableFuture<List<BulkOpenResult>> future = CompletableFuture.completedFuture(new ArrayList<>());
-        for (List<BulkOpenRoom> batch : splitRooms(rooms, body)) {
+        for (List<BulkOpenRoom> batch : batches) {
             String key = UUID.randomUUID().toString();
-            future = future.thenCombine(openBatch(batch, body, key, deadlineNanos), (results, batchResults) -> {
+            future = future.thenCombine(openBatch(call, batch, List.of(), key), (results, batchResults) -> {
                 results.addAll(batchResults);
                 return results;
             });
         }
         return future;
+    }
+
+    /** Returns evenly spaced rooms, starting with the first. */
+    private static List<OpenedQuestion> sampleRooms(List<BulkOpenRoom> rooms) {
+        int sampleCount = Math.min(SAMPLED_ROOM_COUNT, rooms.size());
+        return IntStream.range(0, sampleCount)
+                .mapToObj(index -> rooms.get(index * rooms.size() / sampleCount))
+                .map(room -> new OpenedQuestion(room.roomId(), room.question()))
+                .toList();
     }
 
     private static List<List<BulkOpenRoom>> splitRooms(List<BulkOpenRoom> rooms, QuestionBody body) {
@@ -58,7 +94,7 @@ final class BulkOpener {
                     || requestBytes + roomBytes > HostLimits.MAX_BODY_BYTES) {
                 batch = new ArrayList<>();
                 batches.add(batch);
-                requestBytes = emptyRequestBytes;
+                requestBytes = emptyRequestBytes + RESERVED_BYTES;
             }
             batch.add(room);
             requestBytes += roomBytes;
@@ -66,32 +102,42 @@ final class BulkOpener {
         return batches;
     }
 
+    /** {@code openedRooms} are those that earlier attempts have opened. */
     private CompletableFuture<List<BulkOpenResult>> openBatch(
-            List<BulkOpenRoom> rooms, QuestionBody body, String key, long deadlineNanos) {
-        byte[] json = HostJson.encode(new BulkOpenRequest(rooms, body));
+            Call call, List<BulkOpenRoom> rooms, List<BulkOpenRoom> openedRooms, String key) {
+        byte[] json = HostJson.encode(call.createRequest(rooms, openedRooms));
         return transport
                 .sendWithRetry(
                         new HostCall(HttpMethod.POST, "/v1/questions?idempotency_key=" + key, json, 0, true),
-                        deadlineNanos)
+                        call.deadlineNanos())
                 .thenCompose(response -> retryRooms(
-                        rooms, response.decodeBody(BulkOpenResponse.class).results(), body, key, deadlineNanos));
+                        call,
+                        rooms,
+                        openedRooms,
+                        key,
+                        response.decodeBody(BulkOpenResponse.class).results()));
     }
 
     private CompletableFuture<List<BulkOpenResult>> retryRooms(
+            Call call,
             List<BulkOpenRoom> requestedRooms,
-            List<BulkOpenResult> results,
-            QuestionBody body,
+            List<BulkOpenRoom> openedRooms,
             String key,
-            long deadlineNanos) {
-        List<BulkOpenRoom> rooms = IntStream.range(0, results.size())
-                .filter(index -> isRetryable(results.get(index)))
-                .mapToObj(requestedRooms::get)
-                .toList();
-        if (rooms.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+            List<BulkOpenResult> results) {
+        List<BulkOpenRoom> rooms = new ArrayList<>();
+        List<BulkOpenRoom> allOpenedRooms = new ArrayList<>(openedRooms);
+        for (int index = 0; index < results.size(); index++) {
+            if (isRetryable(results.get(index))) {
+                rooms.add(requestedRooms.get(index));
+            } else if (results.get(index).status() < 300) {
+                allOpenedRooms.add(requestedRooms.get(index));
+            }
+        }
+        if (rooms.isEmpty() || System.nanoTime() - call.deadlineNanos() >= 0) {
             return CompletableFuture.completedFuture(results);
         }
         return CompletableFuture.completedFuture(rooms)
-                .thenComposeAsync(batch -> openBatch(batch, body, key, deadlineNanos), RETRY_DELAY)
+                .thenComposeAsync(batch -> openBatch(call, batch, allOpenedRooms, key), RETRY_DELAY)
                 .thenApply(retryResults -> {
                     Iterator<BulkOpenResult> replacements = retryResults.iterator();
                     return results.stream()

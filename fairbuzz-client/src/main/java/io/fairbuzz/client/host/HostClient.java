@@ -21,6 +21,7 @@ import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.PlayerGrant;
 import io.fairbuzz.protocol.host.PlayerPage;
+import io.fairbuzz.protocol.host.Publication;
 import io.fairbuzz.protocol.host.QuestionBody;
 import io.fairbuzz.protocol.host.QuestionPage;
 import io.fairbuzz.protocol.host.QuestionState;
@@ -189,18 +190,35 @@ public final class HostClient implements AutoCloseable {
     /**
      * Opens {@code body} in any number of distinct {@code rooms}, and returns each one's result, in order. A room's
      * 429 or 503, except {@code data_may_be_lost}, is retried until the retry timeout; check every {@link BulkOpenResult#status()}.
+     * With correct choices, players get the rulings {@link Publication#AFTER_WINDOW}.
      */
     public CompletableFuture<List<BulkOpenResult>> openQuestions(List<OpenedQuestion> rooms, QuestionBody body) {
+        return openQuestions(rooms, body, (Publication) null);
+    }
+
+    /** Like {@link #openQuestions(List, QuestionBody)}. A null {@code publish} selects the default. */
+    public CompletableFuture<List<BulkOpenResult>> openQuestions(
+            List<OpenedQuestion> rooms, QuestionBody body, @Nullable Publication publish) {
         return bulkOpener.openQuestions(
                 rooms.stream()
                         .map(room -> new BulkOpenRoom(room.roomId(), room.question(), null))
                         .toList(),
-                body);
+                body,
+                publish);
     }
 
     /** Like {@link #openQuestions(List, QuestionBody)}, with an allowlist for each room ID. A room without one is an error. */
     public CompletableFuture<List<BulkOpenResult>> openQuestions(
             List<OpenedQuestion> rooms, QuestionBody body, Map<String, List<String>> allowedPlayersByRoom) {
+        return openQuestions(rooms, body, allowedPlayersByRoom, null);
+    }
+
+    /** Like {@link #openQuestions(List, QuestionBody, Map)}. A null {@code publish} selects the default. */
+    public CompletableFuture<List<BulkOpenResult>> openQuestions(
+            List<OpenedQuestion> rooms,
+            QuestionBody body,
+            Map<String, List<String>> allowedPlayersByRoom,
+            @Nullable Publication publish) {
         List<BulkOpenRoom> openings = new ArrayList<>();
         for (OpenedQuestion room : rooms) {
             List<String> playerIds = allowedPlayersByRoom.get(room.roomId());
@@ -209,7 +227,7 @@ public final class HostClient implements AutoCloseable {
             }
             openings.add(new BulkOpenRoom(room.roomId(), room.question(), List.copyOf(playerIds)));
         }
-        return bulkOpener.openQuestions(openings, body);
+        return bulkOpener.openQuestions(openings, body, publish);
     }
 
     public CompletableFuture<QuestionState> getQuestion(String roomId, int question) {

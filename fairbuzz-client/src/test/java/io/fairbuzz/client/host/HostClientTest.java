@@ -18,6 +18,7 @@ import io.fairbuzz.protocol.host.FeedPartitions;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.Problem;
+import io.fairbuzz.protocol.host.Publication;
 import io.fairbuzz.protocol.host.QuestionBody;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.RoomState;
@@ -458,6 +459,43 @@ class HostClientTest {
         List<OpenedQuestion> rooms = List.of(new OpenedQuestion("r0", 1), new OpenedQuestion("r1", 1));
         assertThat(client.openQuestions(rooms, QuestionBody.of("?")).get()).containsExactly(lost, opened);
         assertThat(batchSizes).containsExactly(2, 1);
+    }
+
+    @Test
+    void batchesAndRetriesOfAWithheldOpeningNameEachOthersRooms() throws Exception {
+        List<BulkOpenRequest> requests = new CopyOnWriteArrayList<>();
+        client = new HostClient(startNodes(1, exchange -> {
+            BulkOpenRequest request = HostJson.decode(exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class);
+            requests.add(request);
+            List<BulkOpenResult> results = request.rooms().stream()
+                    .map(room -> new BulkOpenResult(
+                            room.roomId(),
+                            1,
+                            request.rooms().size() == 2 && room.roomId().equals("r1001") ? 503 : 201,
+                            null,
+                            null))
+                    .toList();
+            sendJson(exchange, 200, new BulkOpenResponse(results));
+        }));
+        List<OpenedQuestion> rooms = IntStream.range(0, 1002)
+                .mapToObj(index -> new OpenedQuestion("r" + index, 1))
+                .toList();
+        QuestionBody body = QuestionBody.of("?").withCorrectChoices(List.of("a"));
+
+        client.openQuestions(rooms, body).get();
+        assertThat(requests)
+                .hasSize(3)
+                .allSatisfy(request -> assertThat(request.otherRooms()).contains(rooms.get(0)));
+        assertThat(requests)
+                .filteredOn(request -> request.rooms().size() == 1)
+                .singleElement()
+                .satisfies(retry -> assertThat(retry.otherRooms()).contains(rooms.get(1000)));
+
+        requests.clear();
+        client.openQuestions(rooms, body, Publication.IMMEDIATELY).get();
+        assertThat(requests)
+                .hasSize(3)
+                .allMatch(request -> request.publish() == Publication.IMMEDIATELY && request.otherRooms() == null);
     }
 
     @Test

@@ -66,6 +66,9 @@ final class AnswerReports {
         } else {
             putMeasurements(target, judged.evidence());
         }
+        if (judged.mayFollowReveal()) {
+            target.put("may_follow_reveal", true);
+        }
         judged.evidence().getFlags().forEach(target.putArray("flags")::add);
     }
 

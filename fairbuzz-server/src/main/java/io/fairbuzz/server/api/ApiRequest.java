@@ -1,6 +1,7 @@
 package io.fairbuzz.server.api;
 
 import io.fairbuzz.protocol.host.HostLimits;
+import io.fairbuzz.server.auth.Access;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // Never compared as a record.
 record ApiRequest(
         Route route,
+        Access granted,
         Map<String, String> pathParameters,
         Map<String, List<String>> queryParameters,
         ContentNegotiation negotiation,
@@ -19,7 +21,11 @@ record ApiRequest(
     private static final Pattern SHARD_ID = Pattern.compile("0|[1-9][0-9]{0,8}");
 
     ApiRequest withBody(byte[] newBody) {
-        return new ApiRequest(route, pathParameters, queryParameters, negotiation, newBody);
+        return new ApiRequest(route, granted, pathParameters, queryParameters, negotiation, newBody);
+    }
+
+    boolean hasReadOnlyKey() {
+        return !granted.includes(Access.WRITE);
     }
 
     String getPathParameter(String name) {

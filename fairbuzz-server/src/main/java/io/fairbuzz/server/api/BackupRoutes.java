@@ -52,7 +52,11 @@ final class BackupRoutes {
 
     private CompletableFuture<FullHttpResponse> createCheckpoint(ApiRequest request) {
         requireUpgradedCluster();
-        return shards.callShard(parseShard(request), new HostRequest.CreateCheckpoint())
+        int shard = parseShard(request);
+        return shards.callShard(shard, new HostRequest.CreateCheckpoint())
+                // Nobody can read the checkpoint without its ID.
+                .thenCompose(reply ->
+                        shards.createView(request).awaitAllRulings(shard).thenApply(_ -> reply))
                 .thenApply(reply -> Responses.createJson(
                         HttpResponseStatus.CREATED,
                         new BackupCheckpoint(((HostReply.CheckpointCreated) reply).checkpointId())));

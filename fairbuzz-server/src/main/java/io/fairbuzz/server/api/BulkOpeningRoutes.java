@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.QuestionId;
+import io.fairbuzz.core.host.RevealTime;
+import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.protocol.host.BulkOpenResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
@@ -20,13 +22,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens one question in many rooms, with one request to each shard. */
 final class BulkOpeningRoutes {
     private final ShardCalls shards;
     private final Executor workers;
+    private final UnopenedQuestions unopenedQuestions = new UnopenedQuestions();
 
     BulkOpeningRoutes(ShardCalls shards, Executor workers) {
         this.shards = shards;
@@ -39,44 +44,94 @@ final class BulkOpeningRoutes {
 
     private CompletableFuture<FullHttpResponse> openQuestions(ApiRequest request) {
         RequestDecoder.BulkOpening opening = RequestDecoder.decodeBulkOpening(request.body());
-        Map<QuestionId, BulkOpenResult> results = new ConcurrentHashMap<>();
-        Map<Integer, List<QuestionId>> questionsByShard = opening.questions().stream()
-                .collect(Collectors.groupingBy(question -> RoomIds.parseShard(question.roomId())));
+        Map<Integer, List<QuestionId>> questionsByShard = groupByShard(opening.questions().stream());
         FencedWrites.checkTokenScope(request, questionsByShard.size());
-        CompletableFuture<?>[] calls = questionsByShard.entrySet().stream()
-                .map(entry -> openInShard(
-                                request,
-                                entry.getKey(),
-                                new HostRequest.OpenQuestions(
-                                        entry.getValue(), opening.settings(), opening.allowlists()))
-                        .thenAccept(results::putAll))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(calls)
+        if (!opening.withholdsRulings() || !shards.getWaiter().isSupported().getAsBoolean()) {
+            return openInShards(
+                            opening, questionsByShard, (shard, openings) -> shards.callRooms(request, shard, openings))
+                    .thenApplyAsync(BulkOpeningRoutes::createResponse, workers);
+        }
+        String bodyHash = opening.settings().bodyHash();
+        Map<Integer, List<QuestionId>> askedByShard =
+                groupByShard(Stream.concat(opening.questions().stream(), opening.otherQuestions().stream()));
+        RevealBound bound = new RevealBound(
+                askedByShard.size(), unopenedQuestions.findEarliestReveal(opening.questions(), bodyHash));
+        QuestionSettings asked = opening.settings().withPlayerLists(List.of(), null, bodyHash);
+        Map<Integer, CompletableFuture<RevealTime>> revealsByShard = new HashMap<>();
+        askedByShard.forEach((shard, questions) -> revealsByShard.put(
+                shard,
+                bound.prepareShard(
+                        shards.getWaiter(),
+                        () -> shards.callRooms(shard, new HostRequest.PrepareOpenings(questions, asked)))));
+        Cancellation cancellation = Cancellation.getCurrent();
+        return openInShards(
+                        opening,
+                        questionsByShard,
+                        (shard, openings) -> requireNonNull(revealsByShard.get(shard))
+                                .thenCompose(reveal -> cancellation.callAsCurrent(
+                                        () -> shards.callRooms(request, shard, openings.withReveal(reveal)))))
                 .thenApplyAsync(
-                        _ -> Responses.createJson(
-                                HttpResponseStatus.OK,
-                                new BulkOpenResponse(opening.questions().stream()
-                                        .map(question -> requireNonNull(results.get(question)))
-                                        .toList())),
+                        results -> {
+                            recordFailures(results, bodyHash, bound);
+                            return createResponse(results);
+                        },
                         workers);
     }
 
-    private CompletableFuture<Map<QuestionId, BulkOpenResult>> openInShard(
-            ApiRequest apiRequest, int shard, HostRequest.OpenQuestions request) {
-        return shards.callRooms(apiRequest, shard, request).handle((reply, failure) -> {
-            Map<QuestionId, BulkOpenResult> results = new HashMap<>();
-            for (int index = 0; index < request.questions().size(); index++) {
-                QuestionId question = request.questions().get(index);
-                results.put(
-                        question,
-                        failure == null
-                                ? describeReply(
-                                        question,
-                                        ((HostReply.Replies) reply).replies().get(index))
-                                : describeFailure(question, failure.getCause()));
-            }
-            return results;
-        });
+    private static Map<Integer, List<QuestionId>> groupByShard(Stream<QuestionId> questions) {
+        return questions.collect(Collectors.groupingBy(question -> RoomIds.parseShard(question.roomId())));
+    }
+
+    /** Returns the results in the order of the request. */
+    private static CompletableFuture<List<BulkOpenResult>> openInShards(
+            RequestDecoder.BulkOpening opening,
+            Map<Integer, List<QuestionId>> questionsByShard,
+            BiFunction<Integer, HostRequest.OpenQuestions, CompletableFuture<HostReply>> sendOpenings) {
+        Map<QuestionId, BulkOpenResult> results = new ConcurrentHashMap<>();
+        CompletableFuture<?>[] calls = questionsByShard.entrySet().stream()
+                .map(entry -> sendOpenings
+                        .apply(
+                                entry.getKey(),
+                                new HostRequest.OpenQuestions(
+                                        entry.getValue(), opening.settings(), opening.allowlists()))
+                        .handle((reply, failure) -> describeShard(entry.getValue(), reply, failure))
+                        .thenAccept(results::putAll))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(calls)
+                .thenApply(_ -> opening.questions().stream()
+                        .map(question -> requireNonNull(results.get(question)))
+                        .toList());
+    }
+
+    /** A retry names the rooms whose result is unknown, so only the rooms that are known to be open can be missing from it. */
+    private void recordFailures(List<BulkOpenResult> results, String bodyHash, RevealBound bound) {
+        List<QuestionId> failed = results.stream()
+                .filter(result -> result.code() != null)
+                .map(result -> new QuestionId(result.roomId(), result.question()))
+                .toList();
+        if (failed.size() < results.size()) {
+            unopenedQuestions.addQuestions(failed, bodyHash, bound.getEarliestTime());
+        }
+    }
+
+    private static FullHttpResponse createResponse(List<BulkOpenResult> results) {
+        return Responses.createJson(HttpResponseStatus.OK, new BulkOpenResponse(results));
+    }
+
+    private static Map<QuestionId, BulkOpenResult> describeShard(
+            List<QuestionId> questions, HostReply reply, @Nullable Throwable failure) {
+        Map<QuestionId, BulkOpenResult> results = new HashMap<>();
+        for (int index = 0; index < questions.size(); index++) {
+            QuestionId question = questions.get(index);
+            results.put(
+                    question,
+                    failure == null
+                            ? describeReply(
+                                    question,
+                                    ((HostReply.Replies) reply).replies().get(index))
+                            : describeFailure(question, failure.getCause()));
+        }
+        return results;
     }
 
     private static BulkOpenResult describeReply(QuestionId question, HostReply reply) {

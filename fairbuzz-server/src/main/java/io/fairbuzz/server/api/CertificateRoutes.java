@@ -54,7 +54,7 @@ final class CertificateRoutes {
         // The room is read first, so that the question has every judgement that preceded its close.
         return shards.callRoom(roomId, new HostRequest.GetRoom(roomId))
                 .thenCompose(room -> cancellation
-                        .callAsCurrent(() -> shards.readQuestion(roomId, number))
+                        .callAsCurrent(() -> shards.readQuestion(request, roomId, number))
                         .thenApplyAsync(
                                 question -> signQuestion(
                                         QuestionDocuments.describeQuestion(roomId, question),

@@ -35,6 +35,7 @@ enum ErrorCode {
     OVERLOADED(429),
     INTERNAL_ERROR(500),
     RESTORE_INCOMPLETE(503),
+    RULING_WITHHELD(503),
     /** The cluster cannot tell whether the data exists on a disk that it lacks. */
     DATA_MAY_BE_LOST(503),
     UNAVAILABLE(503);

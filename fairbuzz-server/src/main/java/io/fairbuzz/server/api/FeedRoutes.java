@@ -77,6 +77,7 @@ final class FeedRoutes {
                 request.getWaitMs(),
                 rulingsOnly);
         int shard = request.parseShardId("id");
+        ReadOnlyView view = shards.createView(request);
         boolean isLost = isLostPartition(shard);
         Partition partition = isLost ? FeedRoutes::readLostPartition : query -> readShard(id, shard, query);
         CompletableFuture<HostReply> reply = cursor.equals(FeedCursor.ofPosition(cursor.position()))
@@ -85,15 +86,16 @@ final class FeedRoutes {
                         .thenCompose(position -> position == cursor.position()
                                 ? partition.readPage(read)
                                 : completedFuture(new HostReply.CursorNotInBackup(position)));
-        return reply.thenApplyAsync(
-                page -> {
-                    if (page instanceof HostReply.CursorNotInBackup(long resumePosition)) {
-                        throw new ApiException(ErrorCode.NOT_IN_BACKUP, describeLoss(shard, isLost))
-                                .withResumeCursor(formatCursor(cursor.withPosition(resumePosition)));
-                    }
-                    return createPageResponse(cursor, (HostReply.FeedPage) page, rulingsOnly);
-                },
-                workers);
+        return reply.thenCompose(page -> view.filterFeed(shard, read.after(), page, read.waitMillis()))
+                .thenApplyAsync(
+                        page -> {
+                            if (page instanceof HostReply.CursorNotInBackup(long resumePosition)) {
+                                throw new ApiException(ErrorCode.NOT_IN_BACKUP, describeLoss(shard, isLost))
+                                        .withResumeCursor(formatCursor(cursor.withPosition(resumePosition)));
+                            }
+                            return createPageResponse(cursor, (HostReply.FeedPage) page, rulingsOnly);
+                        },
+                        workers);
     }
 
     /** A lost partition with a higher ID than the cluster's is known only after the map is confirmed. */

@@ -71,7 +71,7 @@ final class JudgementRoutes {
 
     private CompletableFuture<FullHttpResponse> getOutcome(ApiRequest request) {
         String roomId = getRoomId(request);
-        return shards.readQuestion(roomId, parseQuestion(request))
+        return shards.readQuestion(request, roomId, parseQuestion(request))
                 .thenApplyAsync(
                         question -> {
                             if (question.ruling() == null) {

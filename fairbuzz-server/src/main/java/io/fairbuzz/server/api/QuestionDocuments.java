@@ -36,7 +36,14 @@ final class QuestionDocuments {
         QuestionProgress progress = question.progress();
         if (progress == null) {
             return new QuestionState(
-                    roomId, question.question(), false, body, null, null, null, describeOutcome(question));
+                    roomId,
+                    question.question(),
+                    question.ruling() == null,
+                    body,
+                    null,
+                    null,
+                    null,
+                    question.ruling() == null ? null : describeOutcome(question));
         }
         Long ageMillis = progress.ageMicros() == Durations.UNKNOWN ? null : Durations.toMillis(progress.ageMicros());
         return new QuestionState(

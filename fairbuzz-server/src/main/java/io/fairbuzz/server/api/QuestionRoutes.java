@@ -10,6 +10,7 @@ import static io.fairbuzz.server.api.RouteParameters.parseQuestion;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.protocol.host.AnswerPage;
 import io.fairbuzz.protocol.host.HostLimits;
@@ -74,7 +75,10 @@ final class QuestionRoutes {
         if (replica != null && !replica.equals("local")) {
             throw ApiException.createFieldError("replica", "\"local\" or absent", replica);
         }
+        ReadOnlyView view = shards.createView(request);
         return (replica == null ? shards.callRoom(read.roomId(), read) : shards.readLocalRuling(read))
+                .thenCompose(reply ->
+                        view.filterRuling(new QuestionId(read.roomId(), read.question()), reply, read.waitMillis()))
                 .thenCompose(reply -> CompletableFuture.supplyAsync(
                         () -> createRulingResponse(reply),
                         reply instanceof HostReply.RulingPage page
@@ -97,16 +101,17 @@ final class QuestionRoutes {
     private CompletableFuture<FullHttpResponse> getAnswer(ApiRequest request) {
         String roomId = request.getPathParameter("room_id");
         String playerId = parsePlayerId(request);
-        return shards.callRoom(roomId, new HostRequest.GetAnswer(roomId, parseQuestion(request), playerId))
+        QuestionId id = new QuestionId(roomId, parseQuestion(request));
+        return shards.callRoom(roomId, new HostRequest.GetAnswer(roomId, id.question(), playerId))
+                .thenCompose(reply -> shards.createView(request).filterAnswer(id, (HostReply.AnswerState) reply))
                 .thenApplyAsync(
-                        reply -> Responses.createJson(
-                                HttpResponseStatus.OK, AnswerReports.createReport((HostReply.AnswerState) reply)),
+                        answer -> Responses.createJson(HttpResponseStatus.OK, AnswerReports.createReport(answer)),
                         workers);
     }
 
     private CompletableFuture<FullHttpResponse> getQuestion(ApiRequest request) {
         String roomId = getRoomId(request);
-        return shards.readQuestion(roomId, parseQuestion(request))
+        return shards.readQuestion(request, roomId, parseQuestion(request))
                 .thenApplyAsync(
                         question -> Responses.createJson(
                                 HttpResponseStatus.OK, QuestionDocuments.describeQuestion(roomId, question)),
@@ -118,9 +123,10 @@ final class QuestionRoutes {
         return shards.callRoom(
                         roomId,
                         new HostRequest.ListQuestions(roomId, parseIntegerCursor(request), parseListLimit(request)))
+                .thenCompose(
+                        reply -> shards.createView(request).filterQuestions(roomId, (HostReply.QuestionList) reply))
                 .thenApplyAsync(
-                        reply -> {
-                            HostReply.QuestionList list = (HostReply.QuestionList) reply;
+                        list -> {
                             List<QuestionState> questions = list.questions().stream()
                                     .map(question -> QuestionDocuments.describeQuestion(roomId, question))
                                     .toList();
@@ -135,12 +141,12 @@ final class QuestionRoutes {
     private CompletableFuture<FullHttpResponse> listAnswers(ApiRequest request) {
         String roomId = getRoomId(request);
         int offset = parseIntegerCursor(request);
+        QuestionId id = new QuestionId(roomId, parseQuestion(request));
         return shards.callRoom(
-                        roomId,
-                        new HostRequest.ListAnswers(roomId, parseQuestion(request), offset, parseListLimit(request)))
+                        roomId, new HostRequest.ListAnswers(roomId, id.question(), offset, parseListLimit(request)))
+                .thenCompose(reply -> shards.createView(request).filterAnswers(id, (HostReply.AnswerList) reply))
                 .thenApplyAsync(
-                        reply -> {
-                            HostReply.AnswerList list = (HostReply.AnswerList) reply;
+                        list -> {
                             List<PlayerAnswer> answers = list.answers().stream()
                                     .filter(answer -> !answer.result().isErased())
                                     .map(answer -> QuestionDocuments.describeAnswer(answer, list.close()))

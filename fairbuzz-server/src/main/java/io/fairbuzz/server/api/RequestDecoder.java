@@ -24,6 +24,7 @@ final class RequestDecoder {
             "a string of 1 to " + HostLimits.MAX_PLAYER_ID_BYTES + " bytes of UTF-8 without control characters";
 
     private static final String ALLOWED_PLAYERS = "allowed_players";
+    private static final String OTHER_ROOMS = "other_rooms";
     static final List<String> QUESTION_FIELDS = List.of(
             "prompt",
             "answer_window_ms",
@@ -47,7 +48,13 @@ final class RequestDecoder {
             @Nullable String idempotencyKey,
             String bodyHash) {}
 
-    record BulkOpening(List<QuestionId> questions, QuestionSettings settings, Map<String, Allowlist> allowlists) {}
+    /** {@code otherQuestions} are those that other requests open with the same body. */
+    record BulkOpening(
+            List<QuestionId> questions,
+            QuestionSettings settings,
+            Map<String, Allowlist> allowlists,
+            boolean withholdsRulings,
+            List<QuestionId> otherQuestions) {}
 
     static NewRoom decodeRoom(byte[] body, int defaultRetentionSeconds) {
         JsonFields fields = JsonFields.parseBody(
@@ -82,17 +89,18 @@ final class RequestDecoder {
     }
 
     static BulkOpening decodeBulkOpening(byte[] body) {
-        JsonFields fields = JsonFields.parseBody(body, List.of("rooms", "body"));
+        JsonFields fields = JsonFields.parseBody(body, List.of("rooms", "body", "publish", OTHER_ROOMS));
         Set<String> roomIds = new HashSet<>();
         List<QuestionId> questions = new ArrayList<>();
         Map<String, List<String>> allowedByRoom = new HashMap<>();
         for (JsonFields room : fields.requireObjects(
                 "rooms", HostLimits.MAX_BULK_ROOM_COUNT, List.of("room_id", "question", ALLOWED_PLAYERS))) {
-            String roomId = room.requireString("room_id", HostLimits::isValidName, "a room ID");
+            QuestionId id = decodeQuestionId(room);
+            String roomId = id.roomId();
             if (!roomIds.add(roomId)) {
                 throw ApiException.createFieldError("rooms[" + questions.size() + "].room_id", "given once", roomId);
             }
-            questions.add(new QuestionId(roomId, room.requireInteger("question", 1, Integer.MAX_VALUE)));
+            questions.add(id);
             if (room.isPresent(ALLOWED_PLAYERS)) {
                 allowedByRoom.put(roomId, decodeAllowedPlayers(room));
             }
@@ -109,7 +117,27 @@ final class RequestDecoder {
         Map<String, Allowlist> allowlists = new HashMap<>();
         allowedByRoom.forEach(
                 (roomId, playerIds) -> allowlists.put(roomId, Allowlist.create(playerIds, base.bodyHash())));
-        return new BulkOpening(questions, addAllowlist(base, question), allowlists);
+        String publish = fields.findString(
+                "publish", List.of("after_window", "immediately")::contains, "\"after_window\" or \"immediately\"");
+        List<QuestionId> otherQuestions = fields.isPresent(OTHER_ROOMS)
+                ? fields
+                        .requireObjects(OTHER_ROOMS, HostLimits.MAX_BULK_ROOM_COUNT, List.of("room_id", "question"))
+                        .stream()
+                        .map(RequestDecoder::decodeQuestionId)
+                        .toList()
+                : List.of();
+        return new BulkOpening(
+                questions,
+                addAllowlist(base, question),
+                allowlists,
+                publish == null ? base.correctChoices() != null : publish.equals("after_window"),
+                otherQuestions);
+    }
+
+    private static QuestionId decodeQuestionId(JsonFields room) {
+        return new QuestionId(
+                room.requireString("room_id", HostLimits::isValidName, "a room ID"),
+                room.requireInteger("question", 1, Integer.MAX_VALUE));
     }
 
     private static RoomSettings decodeRoomSettings(JsonFields fields) {

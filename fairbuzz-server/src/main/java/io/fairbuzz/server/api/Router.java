@@ -41,6 +41,7 @@ final class Router {
         if (CrossOrigin.isPreflight(head)) {
             return new ApiRequest(
                     CrossOrigin.PREFLIGHT_ROUTE,
+                    granted,
                     Map.of(),
                     Map.of(),
                     ContentNegotiation.parseHeaders(head.headers()),
@@ -67,7 +68,7 @@ final class Router {
             }
             if (route.method().equals(method)) {
                 requireAccess(granted, route.access());
-                return decodeParameters(route, parameters, target, head);
+                return decodeParameters(route, granted, parameters, target, head);
             }
             allowedMethods.add(route.method().name());
             if (route.method().equals(HttpMethod.GET)) {
@@ -90,7 +91,7 @@ final class Router {
     }
 
     private static ApiRequest decodeParameters(
-            Route route, Map<String, String> parameters, QueryStringDecoder target, HttpRequest head) {
+            Route route, Access granted, Map<String, String> parameters, QueryStringDecoder target, HttpRequest head) {
         try {
             if (!StandardCharsets.US_ASCII.newEncoder().canEncode(target.uri())) {
                 throw new IllegalArgumentException("non-ASCII byte");
@@ -98,6 +99,7 @@ final class Router {
             parameters.replaceAll((_, encoded) -> new QueryStringDecoder(encoded).path());
             return new ApiRequest(
                     route,
+                    granted,
                     parameters,
                     target.parameters(),
                     ContentNegotiation.parseHeaders(head.headers()),

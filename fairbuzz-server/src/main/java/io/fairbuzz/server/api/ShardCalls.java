@@ -25,11 +25,22 @@ final class ShardCalls {
     private final ShardClient client;
     private final ClusterView cluster;
     private final ClusterAdmin admin;
+    private final WithheldRulingWaiter waiter;
 
     ShardCalls(ShardClient client, ClusterView cluster, ClusterAdmin admin) {
         this.client = client;
         this.cluster = cluster;
         this.admin = admin;
+        this.waiter =
+                new WithheldRulingWaiter(() -> cluster.getProtocolVersion() >= NodeProtocol.VERSION_5, this::callShard);
+    }
+
+    WithheldRulingWaiter getWaiter() {
+        return waiter;
+    }
+
+    ReadOnlyView createView(ApiRequest request) {
+        return new ReadOnlyView(waiter, request);
     }
 
     CompletableFuture<HostReply> callRoom(String roomId, HostRequest request) {
@@ -63,7 +74,7 @@ final class ShardCalls {
 
     /** For a request without a room in its path. {@code roomId} selects the shard. */
     CompletableFuture<HostReply> callFenced(ApiRequest request, String roomId, HostRequest command) {
-        return submitFenced(request, command, part -> callRoom(roomId, part));
+        return waiter.sendAfterReleases(() -> submitFenced(request, command, part -> callRoom(roomId, part)));
     }
 
     private CompletableFuture<HostReply> submitFenced(
@@ -99,9 +110,11 @@ final class ShardCalls {
                         HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT, Unpooled.EMPTY_BUFFER));
     }
 
-    CompletableFuture<ListedQuestion> readQuestion(String roomId, int question) {
+    /** Returns what the key of {@code request} may learn of the question. */
+    CompletableFuture<ListedQuestion> readQuestion(ApiRequest request, String roomId, int question) {
         return callRoom(roomId, new HostRequest.GetQuestion(roomId, question))
-                .thenApply(reply -> ((HostReply.QuestionList) reply).questions().getFirst());
+                .thenApply(reply -> ((HostReply.QuestionList) reply).questions().getFirst())
+                .thenCompose(listed -> createView(request).filterQuestion(roomId, listed));
     }
 
     /** {@code shard} is negative if {@code partitionId} is malformed. */
@@ -113,7 +126,8 @@ final class ShardCalls {
     /** Like {@link #callFenced}, through {@link #callRooms(int, HostRequest)}. */
     CompletableFuture<HostReply> callRooms(ApiRequest request, int shard, HostRequest command) {
         return CompletableFuture.completedFuture(command)
-                .thenCompose(_ -> submitFenced(request, command, part -> callRooms(shard, part)));
+                .thenCompose(_ ->
+                        waiter.sendAfterReleases(() -> submitFenced(request, command, part -> callRooms(shard, part))));
     }
 
     /** Sends one request about several rooms to their shard, which is negative for malformed room IDs. Never throws. */

@@ -120,7 +120,12 @@ final class ScratchGame implements AutoCloseable {
                     .skip(1)
                     .map(roomId -> "{\"room_id\":\"" + roomId + "\",\"question\":" + question + "}")
                     .collect(Collectors.joining(","));
-            sendRequest(host, "POST", "/v1/questions", "{\"rooms\":[" + rooms + "],\"body\":" + body + "}");
+            // A withheld ruling would add a whole answer window to the round.
+            sendRequest(
+                    host,
+                    "POST",
+                    "/v1/questions",
+                    "{\"rooms\":[" + rooms + "],\"body\":" + body + ",\"publish\":\"immediately\"}");
         }
         for (int index = 0; index < 2 * groups.size(); index++) {
             host.readResponse();

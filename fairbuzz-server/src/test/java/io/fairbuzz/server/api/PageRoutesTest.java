@@ -94,7 +94,7 @@ class PageRoutesTest {
         ContentNegotiation negotiation =
                 ContentNegotiation.parseHeaders(new DefaultHttpHeaders().set(headerName, List.of(lines)));
         return route.handler()
-                .handleRequest(new ApiRequest(route, Map.of(), Map.of(), negotiation, new byte[0]))
+                .handleRequest(new ApiRequest(route, route.access(), Map.of(), Map.of(), negotiation, new byte[0]))
                 .join();
     }
 }

@@ -1,0 +1,130 @@
+package io.fairbuzz.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.ListedEvent;
+import io.fairbuzz.core.host.ListedQuestion;
+import io.fairbuzz.core.host.QuestionId;
+import io.fairbuzz.core.model.Answer;
+import io.fairbuzz.core.model.JudgedAnswer;
+import io.fairbuzz.core.model.QuestionSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Removes from a shard's replies what a read-only key must not learn: the correct and the chosen choices of an open
+ * question, and all of a withheld ruling, whose question it sees as open. Any other key gets the replies unchanged.
+ */
+final class ReadOnlyView {
+    private final WithheldRulingWaiter waiter;
+    private final boolean readOnly;
+    private final long startNanos = System.nanoTime();
+
+    /** Call at the start of {@code request}, from which a long poll's wait counts. */
+    ReadOnlyView(WithheldRulingWaiter waiter, ApiRequest request) {
+        this.waiter = waiter;
+        this.readOnly = request.hasReadOnlyKey();
+    }
+
+    CompletableFuture<HostReply> filterRuling(QuestionId id, HostReply reply, int waitMillis) {
+        return reply instanceof HostReply.RulingPage
+                ? isHidden(id, waitMillis).thenApply(hidden -> hidden ? new HostReply.Pending() : reply)
+                : completedFuture(reply);
+    }
+
+    CompletableFuture<ListedQuestion> filterQuestion(String roomId, ListedQuestion question) {
+        QuestionSettings body = question.body();
+        if (!readOnly || body == null || (question.ruling() != null && body.withholding() == null)) {
+            return completedFuture(question);
+        }
+        ListedQuestion open =
+                new ListedQuestion(question.question(), body.withoutCorrectChoices(), question.progress(), null, false);
+        return question.ruling() == null
+                ? completedFuture(open)
+                : isHidden(new QuestionId(roomId, question.question()), 0)
+                        .thenApply(hidden -> hidden ? open : question);
+    }
+
+    /** Only a room's last question can be open or withheld. */
+    CompletableFuture<HostReply.QuestionList> filterQuestions(String roomId, HostReply.QuestionList list) {
+        if (list.questions().isEmpty()) {
+            return completedFuture(list);
+        }
+        return filterQuestion(roomId, list.questions().getLast()).thenApply(last -> {
+            List<ListedQuestion> questions = new ArrayList<>(list.questions());
+            questions.set(questions.size() - 1, last);
+            return new HostReply.QuestionList(questions, list.hasMore());
+        });
+    }
+
+    CompletableFuture<HostReply.AnswerState> filterAnswer(QuestionId id, HostReply.AnswerState answer) {
+        return (answer.outcome() == null ? completedFuture(readOnly) : isHidden(id, 0))
+                .thenApply(hidden -> hidden ? toPendingAnswer(answer) : answer);
+    }
+
+    CompletableFuture<HostReply.AnswerList> filterAnswers(QuestionId id, HostReply.AnswerList answers) {
+        return isHidden(id, 0).thenApply(hidden -> {
+            if (hidden) {
+                throw ShardCalls.createRoomError(HostReply.Reason.QUESTION_OPEN, id.roomId());
+            }
+            return answers;
+        });
+    }
+
+    /** Ends a page that follows the position {@code after} before the first event of a withheld ruling. */
+    CompletableFuture<HostReply> filterFeed(int shard, long after, HostReply reply, int waitMillis) {
+        if (!readOnly
+                || !(reply instanceof HostReply.FeedPage page)
+                || page.events().isEmpty()) {
+            return completedFuture(reply);
+        }
+        return waiter.listWithheld(shard).thenApply(Set::copyOf).thenCompose(withheld -> {
+            List<ListedEvent> shown = page.events().stream()
+                    .takeWhile(event -> !withheld.contains(getQuestionId(event)))
+                    .toList();
+            if (shown.size() == page.events().size()) {
+                return completedFuture(reply);
+            }
+            if (!shown.isEmpty()) {
+                return completedFuture(
+                        new HostReply.FeedPage(shown, shown.getLast().position(), true));
+            }
+            return isHidden(getQuestionId(page.events().getFirst()), waitMillis)
+                    .thenCompose(hidden -> hidden
+                            ? completedFuture(new HostReply.FeedPage(List.of(), after, false))
+                            : filterFeed(shard, after, reply, waitMillis));
+        });
+    }
+
+    /** Completes once the key may learn every ruling that {@code shard} has committed so far. */
+    CompletableFuture<Void> awaitAllRulings(int shard) {
+        return readOnly ? waiter.awaitAllReleases(shard) : completedFuture(null);
+    }
+
+    private CompletableFuture<Boolean> isHidden(QuestionId id, int waitMillis) {
+        return readOnly
+                ? waiter.isWithheld(id, waitMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+                : completedFuture(false);
+    }
+
+    private static QuestionId getQuestionId(ListedEvent event) {
+        return new QuestionId(event.item().roomId(), event.item().question());
+    }
+
+    /** A ruling's flag depends on the next correct answer. */
+    private static HostReply.AnswerState toPendingAnswer(HostReply.AnswerState state) {
+        JudgedAnswer judged = state.judged() == null ? null : state.judged().withUnexplainedDelay(false);
+        JudgedAnswer withoutChoice = judged == null
+                ? null
+                : new JudgedAnswer(
+                        new Answer(judged.answer().reactionMicros(), null),
+                        judged.refusal(),
+                        judged.evidence(),
+                        judged.mayFollowReveal());
+        return new HostReply.AnswerState(null, state.eligible(), state.passed(), withoutChoice, null, null);
+    }
+}

@@ -1,0 +1,67 @@
+package io.fairbuzz.server.api;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.RevealTime;
+import io.fairbuzz.core.timing.RemoteReading;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * The earliest time, on this node's clock, at which any room of one bulk opening can reveal the correct choices. Each
+ * shard states how soon its rooms can, and then gets the minimum on its own clock. A delay of any message only makes that
+ * time earlier. See journal/decisions/withheld-rulings.md. Thread-safe.
+ */
+final class RevealBound {
+    /** After the first shard's reply, the others are awaited for this long. They can only report an earlier attempt. */
+    private static final long REPLY_TIMEOUT_MILLIS = 200;
+
+    private final AtomicLong earliestAt;
+    private final AtomicInteger pendingShardCount;
+    private final CompletableFuture<Void> collected = new CompletableFuture<>();
+
+    /** {@code knownEarliestAt} is that of an earlier attempt, or {@link Long#MAX_VALUE}. */
+    RevealBound(int shardCount, long knownEarliestAt) {
+        this.pendingShardCount = new AtomicInteger(shardCount);
+        this.earliestAt = new AtomicLong(knownEarliestAt);
+    }
+
+    /** Call once for each shard. The result is the time for that shard's opening. */
+    CompletableFuture<RevealTime> prepareShard(
+            WithheldRulingWaiter waiter, Supplier<CompletableFuture<HostReply>> sendPreparation) {
+        return waiter.sendAfterReleases(() -> {
+                    long sentAt = readClock();
+                    return sendPreparation.get().thenApply(reply -> recordReply(reply, sentAt));
+                })
+                .whenComplete((_, _) -> {
+                    if (pendingShardCount.decrementAndGet() == 0) {
+                        collected.complete(null);
+                    }
+                })
+                .thenCompose(reply -> {
+                    HostReply.OpeningsPrepared prepared = (HostReply.OpeningsPrepared) reply;
+                    RemoteReading primaryClock = new RemoteReading(prepared.reading(), readClock());
+                    return collected
+                            .completeOnTimeout(null, REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                            .thenApply(_ ->
+                                    new RevealTime(prepared.clockId(), primaryClock.getMinReading(earliestAt.get())));
+                });
+    }
+
+    long getEarliestTime() {
+        return earliestAt.get();
+    }
+
+    private HostReply recordReply(HostReply reply, long sentAt) {
+        if (reply instanceof HostReply.OpeningsPrepared prepared) {
+            earliestAt.accumulateAndGet(new RemoteReading(sentAt, 0).getMinReading(prepared.secretMicros()), Math::min);
+        }
+        return reply;
+    }
+
+    private static long readClock() {
+        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
+    }
+}
