@@ -131,7 +131,7 @@ for (const [kind, { bytes, key }, expectedUs] of /** @type {const} */ ([
     player.close();
     browser.document.hidden = false;
     const earlierSessions = [hashSessionId(socket.getSent('join')[0].session_id)];
-    const newTab = browser.startRound({ elapsed_us: 800_000, earlier_sessions: earlierSessions });
+    const newTab = browser.startRound({ elapsed_us: 2_000_000, earlier_sessions: earlierSessions });
     newTab.player.answer(browser.createInputEvent());
     assert.equal(newTab.events.answer[0].reaction_us, expectedUs);
   });
