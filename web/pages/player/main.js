@@ -2,16 +2,25 @@ import { joinRoom } from '../../sdk/index.js';
 import { getElement, setText } from '../shared/dom.js';
 import { CorrectionsView } from './corrections-view.js';
 import { addMediaListeners } from './media-view.js';
-import { describeConnection, describeProgress, describeRefusal, describeResult } from './notices.js';
+import {
+  describeConnection,
+  describeOpenRound,
+  describeRefusal,
+  describeResult,
+  describeWait,
+  UNREACHABLE_NOTICE,
+} from './notices.js';
 import { QuestionView } from './question-view.js';
 import { hideRanking, showRanking } from './ranking-view.js';
-/** @import { ConnectionState, JudgedOutcome, Player, RefusalReason, Ruling } from '../../sdk/index.js' */
+/** @import { ConnectionState, JudgedOutcome, Player, Progress, RefusalReason, Ruling } from '../../sdk/index.js' */
 /** @import { Notice } from './notices.js' */
 
 /** A result that is replaced sooner than this counts as unread. */
 const MIN_READING_MS = 2000;
+/** Covers a hung first endpoint and then a join on a 900 ms link. */
+const JOIN_NOTICE_DELAY_MS = 10_000;
 
-/** @type {{question: number, updatedAtMs?: number, hasReceipt?: boolean, ruling?: Ruling, judgement?: JudgedOutcome, refusalReason?: RefusalReason}} */
+/** @type {{question: number, updatedAtMs?: number, hasReceipt?: boolean, progress?: Progress, ruling?: Ruling, judgement?: JudgedOutcome, refusalReason?: RefusalReason}} */
 let displayed = { question: 0 };
 let playerId = '';
 let isSpectator = false;
@@ -71,8 +80,11 @@ function addListeners(player) {
     displayed = { question };
   }
 
+  let joinNoticeTimer = setTimeout(showUnreachable, JOIN_NOTICE_DELAY_MS);
   let wasConnected = false;
   player.on('state', (state) => {
+    clearTimeout(joinNoticeTimer);
+    if (state === 'connecting') joinNoticeTimer = setTimeout(showUnreachable, JOIN_NOTICE_DELAY_MS);
     // Neither an ended session nor a reconnect to a closed room gets further judgements.
     const hasFinalOutcomes = wasConnected && player.closeReason === 'room_closed';
     wasConnected = state === 'connected';
@@ -105,6 +117,10 @@ function addListeners(player) {
     updateRound(question, { ruling });
   });
   player.on('cutoff', ({ cutoff_us }) => view.setCutoff(cutoff_us / 1000));
+  player.on('progress', (progress) => {
+    if (progress.question === displayed.question) view.setRemainingWait(progress.remaining_ms);
+    updateRound(progress.question, { progress });
+  });
   player.on('answer', ({ question }) => updateRound(question));
   player.on('pass', ({ question }) => updateRound(question));
   player.on('refusal', ({ question, reason }) => {
@@ -128,16 +144,16 @@ function addListeners(player) {
  * @param {QuestionView} view
  */
 function showRound(player, view) {
-  const { question, hasReceipt = false, ruling, judgement } = displayed;
+  const { question, hasReceipt = false, progress, ruling, judgement } = displayed;
   const round = player.getRound(question);
   if (ruling) {
     const result = applyJudgement(ruling, judgement);
     showNotice(describeResult(result, round, playerId), ruling.you.choice ?? round?.answer?.choice);
     showRanking(result, playerId);
   } else if (round) {
-    const notice = describeProgress(round, hasReceipt);
+    const notice = describeOpenRound(round, hasReceipt, progress);
     if (notice) view.disableControls(round);
-    showNotice(notice && !isSpectator ? notice : { title: '' });
+    showNotice((isSpectator ? progress && describeWait(progress) : notice) ?? { title: '' });
   }
 }
 
@@ -167,6 +183,11 @@ function showConnectionState(state, closeReason) {
     hideRanking();
     showNotice(notice);
   }
+}
+
+function showUnreachable() {
+  document.body.dataset.phase = 'unreachable';
+  showNotice(UNREACHABLE_NOTICE);
 }
 
 /**

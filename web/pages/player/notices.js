@@ -1,5 +1,5 @@
 import { formatDuration } from '../shared/format.js';
-/** @import { ConnectionState, PassCause, RefusalReason, RoundSummary, Ruling } from '../../sdk/index.js' */
+/** @import { ConnectionState, PassCause, Progress, RefusalReason, RoundSummary, Ruling } from '../../sdk/index.js' */
 /** @import { Severity } from '../shared/dom.js' */
 
 /** @typedef {{title: string, detail?: string, severity?: Severity}} Notice */
@@ -23,6 +23,15 @@ const CONNECTION_NOTICES = {
     severity: 'failure',
     detail: 'This join link is incomplete or has expired. Ask the host for a new one.',
   },
+};
+
+/** @type {Notice} A browser does not tell a page why a WebSocket handshake failed. */
+export const UNREACHABLE_NOTICE = {
+  title: 'Cannot connect',
+  severity: 'warning',
+  detail:
+    'You have not joined yet. This network may block WebSockets, or the room is unavailable. ' +
+    'This page keeps trying. If you can, switch to another network, such as mobile data.',
 };
 
 /** @type {Record<PassCause, Notice>} */
@@ -69,11 +78,39 @@ export function describeConnection(state, closeReason) {
 }
 
 /**
+ * Says what the room waits for after the cutoff.
+ * @param {Progress} progress
+ */
+export function describeWait({ responded_count: respondedCount, player_count: playerCount }) {
+  const awaitedCount = playerCount - respondedCount;
+  if (awaitedCount <= 0) return { title: 'Waiting for the result' };
+  return {
+    title: `Waiting for ${awaitedCount} of ${playerCount} ${playerCount === 1 ? 'player' : 'players'}`,
+    detail: 'A slow connection can delay the fastest answer.',
+  };
+}
+
+/**
  * @param {RoundSummary} round An open question.
  * @param {boolean} hasReceipt
+ * @param {Progress} [progress]
  * @returns {Notice | undefined} `undefined` if the player may still answer.
  */
-export function describeProgress({ eligible, answer, passed, passCause, refusalReason }, hasReceipt) {
+export function describeOpenRound(round, hasReceipt, progress) {
+  const notice = describeResponse(round, hasReceipt);
+  if (!notice) return undefined;
+  if (progress) return { ...notice, detail: `${notice.detail} ${describeWait(progress).title}.` };
+  return notice.severity === 'success'
+    ? { ...notice, detail: `${notice.detail} Waiting for the other players.` }
+    : notice;
+}
+
+/**
+ * @param {RoundSummary} round
+ * @param {boolean} hasReceipt
+ * @returns {Notice | undefined}
+ */
+function describeResponse({ eligible, answer, passed, passCause, refusalReason }, hasReceipt) {
   if (!eligible) return EXCLUSION_NOTICE;
   if (refusalReason) return describeRefusal(refusalReason);
   if (passed && !passCause)
@@ -81,7 +118,7 @@ export function describeProgress({ eligible, answer, passed, passCause, refusalR
   if (!answer) return passCause && PASS_NOTICES[passCause];
   const title = answer.reaction_us === undefined ? 'Answered' : formatDuration(answer.reaction_us);
   return hasReceipt
-    ? { title, detail: 'Answer saved. Waiting for the other players.', severity: 'success' }
+    ? { title, detail: 'Answer saved.', severity: 'success' }
     : { title, detail: 'Sending your answer…' };
 }
 

@@ -17,7 +17,12 @@ export class QuestionView {
   #countdown = /** @type {HTMLProgressElement} */ (getElement('countdown'));
   /** @type {(() => void)[]} */
   #unbindFunctions = [];
+  /** The `performance.now()` at which this player's answer window began. */
+  #openedAtMs = 0;
   #cutoffMs = 0;
+  /** @type {{endsAtMs: number, durationMs: number} | undefined} The room's wait for other players after the cutoff. */
+  #wait;
+  #windowMs = 0;
   #animationFrameId = 0;
 
   /** @param {Player} player */
@@ -72,6 +77,13 @@ export class QuestionView {
     this.#cutoffMs = cutoffMs;
   }
 
+  /** @param {number} remainingMs The time for which the room still awaits other players. */
+  setRemainingWait(remainingMs) {
+    const durationMs = Math.max(remainingMs, this.#wait?.durationMs ?? 1);
+    this.#wait = { endsAtMs: performance.now() + remainingMs, durationMs };
+    this.#drawCountdown();
+  }
+
   /** @param {RoundSummary} round Its answer's control stays marked. */
   disableControls({ answer }) {
     this.#passButton.hidden = true;
@@ -114,18 +126,26 @@ export class QuestionView {
   }
 
   /** @param {Prompt} message */
-  #startCountdown({ answer_window_ms: windowMs, elapsed_us: elapsedUs = 0, eligible = true }) {
-    const openedAtMs = performance.now() - elapsedUs / 1000;
-    this.#countdown.max = windowMs;
-    this.#cutoffMs = windowMs;
-    const drawFrame = () => {
-      // The SDK keeps no time for a spectator or an excluded player.
-      const remainingMs = eligible ? this.#player.getRemainingMs() : openedAtMs + this.#cutoffMs - performance.now();
-      this.#countdown.value = remainingMs;
-      setText(getElement('seconds-left'), remainingMs > 0 ? `· ${Math.ceil(remainingMs / 1000)} s` : '');
-      if (remainingMs > 0) this.#animationFrameId = requestAnimationFrame(drawFrame);
-    };
-    drawFrame();
+  #startCountdown({ answer_window_ms: windowMs, elapsed_us: elapsedUs = 0 }) {
+    this.#openedAtMs = performance.now() - elapsedUs / 1000;
+    this.#windowMs = this.#cutoffMs = windowMs;
+    this.#wait = undefined;
+    this.#drawCountdown();
+  }
+
+  /** Counts down to the cutoff, also after the answer, and then to the end of the room's wait. */
+  #drawCountdown() {
+    cancelAnimationFrame(this.#animationFrameId);
+    const nowMs = performance.now();
+    // The SDK keeps the time only while the player may answer.
+    const answerTimeMs = this.#player.getRemainingMs();
+    if (answerTimeMs > 0) this.#openedAtMs = nowMs + answerTimeMs - this.#cutoffMs;
+    const wait = answerTimeMs > 0 ? undefined : this.#wait;
+    const remainingMs = Math.max(0, (wait?.endsAtMs ?? this.#openedAtMs + this.#cutoffMs) - nowMs);
+    this.#countdown.max = wait?.durationMs ?? this.#windowMs;
+    this.#countdown.value = remainingMs;
+    setText(getElement('seconds-left'), remainingMs > 0 ? `· ${Math.ceil(remainingMs / 1000)} s` : '');
+    if (remainingMs > 0) this.#animationFrameId = requestAnimationFrame(() => this.#drawCountdown());
   }
 }
 

@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { describeResult } from '../../pages/player/notices.js';
+import { describeOpenRound, describeResult } from '../../pages/player/notices.js';
 
 /** @type {Record<string, {you: object, round?: object, disqualified?: string[]}>} */
 const CASES = {
@@ -33,4 +33,18 @@ test('a pass from another session is described with both possible causes', () =>
     describeResult(/** @type {any} */ (result), /** @type {any} */ (round), 'ada').title,
     'Someone was faster, or you passed',
   );
+});
+
+test('a player who has responded is told what the room waits for', () => {
+  const getDetail = (/** @type {object} */ round, respondedCount = 3) => {
+    const progress = /** @type {any} */ ({ responded_count: respondedCount, player_count: 5 });
+    return describeOpenRound(/** @type {any} */ ({ eligible: true, ...round }), true, progress)?.detail;
+  };
+  assert.equal(getDetail({ answer: {} }), 'Answer saved. Waiting for 2 of 5 players.');
+  assert.equal(getDetail({ answer: {} }, 5), 'Answer saved. Waiting for the result.');
+  assert.equal(
+    getDetail({ passCause: 'declined' }),
+    'You chose not to answer this question. Waiting for 2 of 5 players.',
+  );
+  assert.equal(getDetail({}), undefined);
 });
