@@ -20,7 +20,9 @@ Only the limit of two moves for each player and node ended the loop. The generat
 | Whether to dial beside a promotion | Always; never; on slow links | On slow links, where the reconnect allowance has no slack. A fast link waits 1 s, so a killed node causes no burst of handshakes |
 | When to dial the next standby | At once; after the question; within 2 to 10 s | 2 to 10 s. A lost node of three takes a connection from two thirds of the players, and a ruling would start all their dials together |
 | A standby closed with 4001 | End the session; retry | Retry. A token may expire between the two joins, and a ban also closes the main connection |
-| Private node URLs behind a load balancer | Probe each; compare origins | Compare origins, which costs no request. Dialing the balancer first in all cases would be wrong where the nodes share its address, because a browser queues handshakes behind a hung one |
+| Private node URLs behind a load balancer | Probe each; compare origins | Compare origins, which costs no request. Dialing the balancer at once in all cases would be wrong where the nodes share its address, because a browser queues handshakes behind a hung one |
 
 A shared scenario found one mistake before any process ran: after a handoff in which the old main connection recovered,
 the next standby was dialed at once, since no new welcome had restarted the delay.
+The first version also dialed an unannounced balancer *before* the announced URLs. A browser test with a silent proxy and reachable
+nodes showed that this delays the reconnect by 1 s, so the balancer is now dialed beside the first of them.

@@ -209,7 +209,6 @@ export class ConnectionPool {
     this.#staggerEndMs = Infinity;
     this.#standby.cancelHandshake();
     for (const { endpoint } of this.#connections) this.#endpoints.moveToEnd(endpoint);
-    if (!this.#connections.some(({ isMoving }) => isMoving)) this.#endpoints.preferReachableUrls();
   }
 
   /** Promotes the standby and dials, as far as each is due. */
@@ -269,10 +268,16 @@ export class ConnectionPool {
   #dialDueEndpoint() {
     const attempts = this.#connections.filter(({ isWelcomed }) => !isWelcomed);
     const isAwaitingWelcome = this.#connections.some((connection) => connection.isAwaitingWelcome);
-    const earliestMs = Math.max(this.#nextDialAtMs, isAwaitingWelcome ? this.#preferredUntilMs : -Infinity);
+    // An attempt to another URL may hang for ever, so it does not delay the only proven one.
+    const isStaggered = (/** @type {string} */ url) => attempts.length === 0 || !this.#endpoints.isOnlyProvenUrl(url);
     const candidates = this.#endpoints.listUrls().filter((url) => attempts.every(({ endpoint }) => endpoint !== url));
     const delaysMs = candidates.map(
-      (url) => Math.max(earliestMs, this.#endpoints.getBackoffEndMs(url)) - performance.now(),
+      (url) =>
+        Math.max(
+          isAwaitingWelcome ? this.#preferredUntilMs : -Infinity,
+          isStaggered(url) ? this.#nextDialAtMs : -Infinity,
+          this.#endpoints.getBackoffEndMs(url),
+        ) - performance.now(),
     );
     const dueEndpoint = candidates.find((_, index) => delaysMs[index] <= 0);
     clearTimeout(this.#dialTimer);
@@ -281,7 +286,9 @@ export class ConnectionPool {
     } else if (this.#isSuspended) {
       return;
     } else if (dueEndpoint) {
-      this.#dialEndpoint(dueEndpoint);
+      if (isStaggered(dueEndpoint)) this.#advanceStagger();
+      this.#endpoints.recordDial(dueEndpoint, (1 + Math.random()) / 2);
+      this.#openConnection(dueEndpoint, this.#getAttemptTimeoutMs(dueEndpoint));
       this.#dialDueEndpoint();
     } else {
       const delayMs = Math.min(...delaysMs, this.#dialParallelAttempts());
@@ -310,17 +317,13 @@ export class ConnectionPool {
     return this.#dialParallelAttempts();
   }
 
-  /** @param {string} endpoint */
-  #dialEndpoint(endpoint) {
-    const jitter = (1 + Math.random()) / 2;
+  #advanceStagger() {
     // The first endpoint is often the failed one, and a slow link would learn that only after a round trip.
     const dialsPair = this.#staggerEndMs === Infinity && this.#lastHandshakeMs >= SLOW_HANDSHAKE_MS;
     const intervalMs = dialsPair ? 0 : STAGGER_SPAN_MS / Math.max(1, this.#endpoints.size - 1);
     this.#staggerEndMs = Math.min(this.#staggerEndMs, performance.now() + STAGGER_SPAN_MS);
     // On a fast link, one attempt usually succeeds within the span. More would load the replicas during their election.
     this.#nextDialAtMs = this.#isFastLink ? this.#staggerEndMs : performance.now() + intervalMs;
-    this.#endpoints.recordDial(endpoint, jitter);
-    this.#openConnection(endpoint, this.#getAttemptTimeoutMs(endpoint));
   }
 
   /**

@@ -48,14 +48,17 @@ export class EndpointList {
 
   /** Returns the first balancer URL, of which there must be one, and moves it to the end. */
   rotateBalancerUrls() {
-    const [url] = this.#listBalancerUrls();
+    const [url] = this.listUrls().filter((other) => this.isBalancerUrl(other));
     this.moveToEnd(url);
     return url;
   }
 
-  /** Puts the balancer first if the announced URLs may be unreachable. */
-  preferReachableUrls() {
-    if (this.#isBehindProxy) this.prependUrls(this.#listBalancerUrls());
+  /**
+   * Returns whether `url` is a balancer's, beside announced URLs that may be unreachable.
+   * @param {string} url
+   */
+  isOnlyProvenUrl(url) {
+    return this.#isBehindProxy && this.isBalancerUrl(url);
   }
 
   /**
@@ -67,7 +70,7 @@ export class EndpointList {
     const lists = [this.#filterPermittedUrls(offeredUrls), this.#configuredUrls];
     if (this.#isBehindProxy) lists.reverse();
     const urls = [...new Set(lists.flat())].filter((url) => url !== dialedUrl && url !== endpoint);
-    if (this.#isBehindProxy && this.isBalancerUrl(dialedUrl)) {
+    if (this.isOnlyProvenUrl(dialedUrl)) {
       urls.unshift(...Array(BALANCER_STANDBY_ATTEMPT_COUNT).fill(dialedUrl));
     }
     return urls.length > 0 ? urls : [dialedUrl];
@@ -123,10 +126,6 @@ export class EndpointList {
     const durationMs = Math.min(MAX_BACKOFF_MS, isRetry ? 2 * previous.durationMs : INITIAL_BACKOFF_MS * this.size);
     this.#backoffs.set(url, { durationMs, endMs: nowMs + durationMs * jitter });
     this.moveToEnd(url);
-  }
-
-  #listBalancerUrls() {
-    return this.listUrls().filter((url) => this.isBalancerUrl(url));
   }
 
   /**

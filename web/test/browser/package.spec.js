@@ -77,7 +77,8 @@ test('the packed SDK plays behind nginx after an idle period of three proxy time
     await player.buzzer.click();
 
     await expect(page.locator('#message')).toHaveText('Winner: ada');
-    expect(player.socketUrls).toEqual([`ws://${address}/v1/play`]);
+    expect(new Set(player.socketUrls)).toEqual(new Set([`ws://${address}/v1/play`]));
+    expect(player.countMainConnections()).toBe(1);
   } finally {
     await stopProcess(nginx);
   }

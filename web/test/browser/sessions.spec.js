@@ -86,7 +86,7 @@ for (const scope of ['tab', 'device']) {
     const { ranking } = await room.waitForRuling();
     expect(ranking).toHaveLength(1);
     expect(ranking[0].reaction_us).toBeGreaterThan(minReactionMs * 1000);
-    expect(first.socketUrls).toHaveLength(1);
+    expect(first.countMainConnections()).toBe(1);
     expect(first.getSentReactionsUs()).toEqual([]);
   });
 }

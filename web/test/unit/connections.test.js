@@ -142,11 +142,15 @@ test('uses announced endpoints unless discoverEndpoints is false', (context) => 
   const endpoints = ['wss://proxy.test/v1/play'];
   browser.joinPlayer({ endpoints }).socket.closeFromServer();
   browser.advanceTime(100);
-  assert.equal(browser.getLastSocket().url, ENDPOINTS[0]);
+  const listRedialedUrls = () =>
+    browser.sockets
+      .splice(0)
+      .slice(1)
+      .map(({ url }) => url);
+  assert.deepEqual(listRedialedUrls(), [ENDPOINTS[0], ...endpoints]);
   browser.joinPlayer({ endpoints, discoverEndpoints: false }).socket.closeFromServer();
   browser.advanceTime(100);
-  assert.equal(browser.sockets.length, 4);
-  assert.equal(browser.getLastSocket().url, endpoints[0]);
+  assert.deepEqual(listRedialedUrls(), endpoints);
 });
 
 test('delivers an answer given while disconnected, also if the question has closed', (context) => {

@@ -83,6 +83,11 @@ export class PlayerPage {
     await (this.page.context().browser()?.browserType().name() === 'chromium' ? button.tap() : button.click());
   }
 
+  /** Returns the number of main connections that have joined or were promoted. */
+  countMainConnections() {
+    return this.sentMessages.filter(({ type, standby }) => type === 'promote' || (type === 'join' && !standby)).length;
+  }
+
   /** Returns the distinct `reaction_us` values of all sent answers. */
   getSentReactionsUs() {
     return [...new Set(this.sentMessages.filter(({ type }) => type === 'answer').map((answer) => answer.reaction_us))];
