@@ -51,7 +51,10 @@ test('the host client and the SDK agree with the server', { timeout: 900_000 }, 
   assert.deepEqual(await collectField(host.listRooms(), 'name'), ['Routes']);
 
   const body = { prompt: 'Go', answer_window_ms: 120_000, min_reaction_ms: 0, correct_choices: ['b'] };
-  await Promise.all([waitForEvent(player, 'prompt'), host.openQuestions([{ room_id, question: 1 }], body)]);
+  await Promise.all([
+    waitForEvent(player, 'prompt'),
+    host.openQuestions([{ room_id, question: 1 }], body, { publish: 'immediately' }),
+  ]);
   assert.equal((await host.getQuestion(room_id, 1)).open, true);
   assert.equal(await host.getCertificate(room_id, 1), undefined);
   player.answer({ timeStamp: performance.now() }, 'b');

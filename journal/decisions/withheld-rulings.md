@@ -1,0 +1,73 @@
+# Withholding the rulings of a bulk opening
+
+## The problem
+
+A model tester opened one question in two rooms of release 0.4.0. The small room was ruled after 1.2 s of a 10 s window. An eliminated
+player passed `winner_entry.choice` to the other room, and won there, verified. Separately, the read-only key that Prometheus needs
+could read an open question's `correct_choices`.
+
+## Where to withhold
+
+| Option | Finding |
+|---|---|
+| Keep the question open until the window ends | No new state, and no route to filter. But the host waits too, and a presenter who sees a result before releasing it needs the other design anyway |
+| Filter the frames at the gateway | Every gateway would need the release time, and would hold the secret. Reads are not covered |
+| **Commit the ruling, and log a separate release** | Chosen. Whether a ruling is withheld is replicated state, so it needs no clock on a follower and survives any restart |
+
+`WithheldRulings` lists a question from its opening to its `ReleaseRuling`. `RulingReleaser` proposes that record one window after the
+opening's commit, whether or not there is a ruling. So a ruling after the window takes the ordinary path, and an earlier one costs one commit at
+the window's end, as a ruling at that moment would. Sending the frames before that commit would save it, but a read-only key could then
+miss a ruling that a player has seen. A new primary uses its own latest bound on the opening. Without one, it waits a whole window.
+
+Each room counts from its own opening. No room waits for another.
+
+## What else reveals correctness
+
+| Channel | Handling |
+|---|---|
+| `ruling`, `recap` and `outcome` frames, also after a reconnect | Sent at the release |
+| A buzzer's `cutoff` frame, which follows only a correct answer | A withheld question keeps its whole window as the collection limit |
+| The next prompt: `eligible` shows who answered a knock-out correctly | The opening waits for the release |
+| A close or deletion, which would send the last ruling or drop it | They wait too |
+| An answer's flag, which depends on the next correct answer | Cleared for a read-only key |
+| The choices of other players in an open question | Null for a read-only key |
+| A backup: an open question's body, and its hash, against which four choices can be tested | Omitted from every backup |
+| A backup: withheld rulings | A read-only key gets the checkpoint's ID after their release |
+
+Releasing at the next opening or at the close was rejected. A backend that closes each room when its ruling arrives would leak the final
+question, which has the prize. Refusing those writes with 409 would break every program that opens a question after the last one's ruling.
+Requiring a full key for backups would break a documented use.
+
+A read-only request reads first, and then asks whether the ruling is withheld. That costs it a second read, and leaves the host's reads unchanged.
+
+## Which wins are verified
+
+A late prompt, a retry or a slow batch gives a player time after another room's reveal. An answer is safe if it reached its gateway before the
+earliest release of any room. That needs a common time without synchronized clocks:
+
+1. The API node asks each shard how soon its rooms can reveal: in one window, or sooner if an earlier attempt has opened one. It counts each
+   reply from the sending of its request, and takes the minimum.
+2. Each reply has a reading of the primary's clock. The node converts the minimum into a lower bound on that clock.
+3. The primary logs the time that remains at the proposal. A later primary adds it to the clock readings that precede every opening.
+
+Every delay makes the bound earlier. An unknown bound verifies nobody. The round before the opening costs one round trip, and at most 200 ms
+if a shard is slow. It is not part of any wait for a ruling, and an opening without correct choices skips it.
+
+| To link batches and retries | Finding |
+|---|---|
+| The client sends the time since its first attempt | Misses the request's own transit, and unverifies everybody after a first attempt that opened nothing |
+| A registry in one shard, by the body's hash | Needs no client change. But it adds a shard that every opening depends on, and a repeated prompt looks like a retry |
+| **The request names rooms that other requests open** (`other_rooms`) | Chosen. The rooms' own state is the registry. A retry of the whole request needs no field |
+
+Each node also remembers the rooms that it failed to open, which covers the retries of a 0.4.0 client.
+
+## Limits
+
+- Requests that share no room and name none in `other_rooms` are separate openings, unless one retries failed rooms on the same node.
+  They equal two uses of one question, whose secrecy is the host's.
+- If no shard with an earlier room replies within 200 ms, a retry or a late batch does not learn of that room. This needs a second fault, and
+  looks like a first attempt beside a failover. Assuming the worst would unverify 4,000 rooms whenever one shard is slow.
+
+## Tests
+
+`WithheldRulingTest` covers the primary in virtual time. `WithheldRulingIT` covers the routes, a killed primary and three kinds of retry on real processes.
