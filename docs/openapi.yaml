@@ -153,7 +153,6 @@ paths:
     put:
       operationId: announceMedia
       summary: Replace the list of sealed files that the room's clients preload
-      description: Fails with upgrade_incomplete until every node runs 0.3.0 or later.
       parameters:
         - $ref: "#/components/parameters/FencingToken"
       requestBody:
@@ -268,6 +267,34 @@ paths:
         "200":
           description: The question.
           content: {application/json: {schema: {$ref: "#/components/schemas/QuestionState"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}/awaited:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+    get:
+      operationId: listAwaitedPlayers
+      summary: List the players for whom an open question waits
+      description: Fails with upgrade_incomplete until every node runs 0.5.0 or later.
+      responses:
+        "200":
+          description: The list is empty once the question is ruled.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AwaitedPlayerList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rooms/{room_id}/questions/{question}/close:
+    parameters:
+      - $ref: "#/components/parameters/RoomId"
+      - $ref: "#/components/parameters/Question"
+    post:
+      operationId: closeQuestion
+      summary: Rank the accepted answers now
+      description: >-
+        The ruling has close_reason closed_by_host, and its winner is not verified. A ruled question keeps its ruling.
+        Fails with upgrade_incomplete until every node runs 0.5.0 or later.
+      responses:
+        "200":
+          description: The ruling is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rooms/{room_id}/questions/{question}/void:
     parameters:
@@ -457,7 +484,7 @@ paths:
       operationId: exportBackupPage
       summary: Export a page of a checkpoint, for `fairbuzz backup`
       parameters:
-        - {name: checkpoint_id, in: query, description: Required once every node has release 0.3.0., schema: {type: integer, format: int64}}
+        - {name: checkpoint_id, in: query, required: true, schema: {type: integer, format: int64}}
         - {name: after, in: query, description: "The previous page's last key, in hex.", schema: {type: string}}
       responses:
         "200":
@@ -588,7 +615,7 @@ components:
       in: query
       description: >-
         The write gets 409 stale_fencing_token if another write to its target, or a failover, followed this token. Openings,
-        judgements and /v1/media accept it too. All these writes also accept the query parameter idempotency_key, of 1 to 128
+        closings, judgements and /v1/media accept it too. All these writes also accept the query parameter idempotency_key, of 1 to 128
         bytes: equal requests with equal keys take effect once, and a refusal is final for all of them.
       schema: {type: string}
     WaitMs:
@@ -598,7 +625,7 @@ components:
       schema: {type: integer, minimum: 0, maximum: 30000, default: 0}
   responses:
     FencingToken:
-      description: The token, which is absent until every node runs 0.3.0 or later.
+      description: The token.
       content: {application/json: {schema: {$ref: "#/components/schemas/FencingToken"}}}
     Problem:
       description: An RFC 9457 problem document. 429 and 503 carry Retry-After and are safe to retry.
@@ -612,7 +639,23 @@ components:
     Digest: {type: string, pattern: "^[0-9a-f]{64}$"}
     Endpoints: {description: "WebSocket URLs, best first.", type: array, items: {type: string}}
     Flags: {type: array, items: {type: string, enum: [unexplained_delay, unverified_round_trip]}}
-    CloseReason: {type: string, description: "all_responded, deadline, players_away, time_limit or voided. A later release may add values."}
+    CloseReason: {type: string, description: "all_responded, deadline, players_away, time_limit, voided, closed_by_host or unconfirmed. A later release may add values."}
+    MissingCount: {type: integer, description: The players whom the ruling stopped awaiting. Absent unless every node ran 0.5.0 or later then.}
+    AwaitedPlayerList:
+      type: object
+      required: [room_id, question, awaited_count, players]
+      properties:
+        room_id: {type: string}
+        question: {type: integer}
+        awaited_count: {type: integer}
+        remaining_ms: {type: integer, format: int64, description: "The time until the last wait ends, if nothing changes. Absent if it is unknown."}
+        players: {type: array, items: {$ref: "#/components/schemas/AwaitedPlayer"}, description: "Up to 100, the longest remaining time first."}
+    AwaitedPlayer:
+      type: object
+      required: [player_id]
+      properties:
+        player_id: {$ref: "#/components/schemas/PlayerId"}
+        remaining_ms: {type: integer, format: int64}
     RoomSettings:
       description: min_allowance_ms must not exceed max_link_delay_ms.
       type: object
@@ -647,7 +690,7 @@ components:
       required: [room_ids]
       properties:
         room_ids: {type: array, items: {type: string}}
-        fencing_token: {type: string, description: "Can be absent for unknown rooms, and until every node runs 0.4.0 or later."}
+        fencing_token: {type: string, description: "Can be absent for unknown rooms."}
         unavailable: {type: boolean, description: "If true, the group has no token. Repeat the request with its rooms alone."}
     CreatedRoom:
       type: object
@@ -704,7 +747,7 @@ components:
         excluded_players: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/PlayerId"},
           description: "They get the prompt with eligible false, and the ruling."}
         allowed_players: {type: [array, "null"], maxItems: 10000, items: {$ref: "#/components/schemas/PlayerId"},
-          description: "Every other player counts as excluded, so an empty list allows nobody. Gets upgrade_incomplete until every node runs 0.3.0."}
+          description: "Every other player counts as excluded, so an empty list allows nobody."}
     CloseAfter:
       description: >-
         Buzzer mode. The cutoff falls to the answer_count-th fastest accepted, correct reaction plus trailing_ms.
@@ -724,7 +767,7 @@ components:
           description: "Only in the request of a bulk opening. Replaces the body's allowed_players in this room."}
     Ruling:
       description: >-
-        A 202 has only status. A 200 has every other field, except that a ruling of release 0.1.0 lacks winner_verified
+        A 202 has only status. A 200 has every other field but missing_count, except that a ruling of release 0.1.0 lacks winner_verified
         and close_reason. Both share this schema because generated clients parse all successes as one type.
       type: object
       properties:
@@ -735,6 +778,7 @@ components:
         question: {type: integer}
         cutoff_us: {type: integer, format: int64}
         winner: {type: [string, "null"]}
+        missing_count: {$ref: "#/components/schemas/MissingCount"}
         ranked_count: {type: integer}
         digest: {$ref: "#/components/schemas/Digest"}
         ranking: {type: array, items: {$ref: "#/components/schemas/RankingEntry"}}
@@ -798,6 +842,7 @@ components:
         duration_us: {type: [integer, "null"], format: int64}
         deadline_us: {type: [integer, "null"], format: int64}
         silent_count: {type: integer}
+        missing_count: {$ref: "#/components/schemas/MissingCount"}
         collection_limit_us: {type: integer, format: int64, description: "In buzzer mode, the longest reaction that was awaited."}
         failover: {type: boolean}
     RoomSummary:
@@ -994,6 +1039,7 @@ components:
         question: {type: integer}
         digest: {$ref: "#/components/schemas/Digest"}
         close_reason: {$ref: "#/components/schemas/CloseReason"}
+        missing_count: {$ref: "#/components/schemas/MissingCount"}
         ranked_count: {type: integer}
         voided: {type: boolean}
         winner: {type: [string, "null"]}
@@ -1102,7 +1148,7 @@ components:
       properties:
         shard: {type: integer}
         state: {type: string, enum: [healthy, moving, degraded, unavailable, unknown],
-          description: "moving: a replica is being added or removed. degraded: one is absent or recovering. unavailable: no leader, no majority, or recovered during an upgrade that has not ended."}
+          description: "moving: a replica is being added or removed. degraded: one is absent or recovering. unavailable: no leader or no majority."}
         leader: {type: [string, "null"]}
         read_only: {type: boolean}
         player_count: {type: integer}

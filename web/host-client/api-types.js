@@ -69,7 +69,7 @@
 
 /**
  * @typedef {QuestionId & {cutoff_us: number, winner: string | null, ranked_count: number, digest: string,
- *   winner_verified?: boolean, close_reason?: string, ranking: RankingEntry[]}} FullRuling
+ *   winner_verified?: boolean, close_reason?: string, missing_count?: number, ranking: RankingEntry[]}} FullRuling
  */
 
 /**
@@ -79,6 +79,11 @@
  * @property {number} [rank]
  * @property {number} [reaction_us]
  * @property {{eligible: boolean, passed: boolean, erased?: true} & Record<string, any>} evidence
+ */
+
+/**
+ * @typedef {QuestionId & {awaited_count: number, remaining_ms?: number,
+ *   players: {player_id: string, remaining_ms?: number}[]}} AwaitedPlayerList
  */
 
 /** @typedef {AnswerReport & {player_id: string, correct?: boolean}} PlayerAnswer */
@@ -91,7 +96,7 @@
  */
 
 /**
- * @typedef {QuestionId & Verdict & {digest: string, close_reason: string, ranked_count: number,
+ * @typedef {QuestionId & Verdict & {digest: string, close_reason: string, missing_count?: number, ranked_count: number,
  *   winner_entry: RankingEntry | null, judgements: Judgement[], late_winners?: LateAnswer[]} & RestoreMark} Outcome
  */
 

@@ -300,6 +300,29 @@ export class HostClient {
   }
 
   /**
+   * Lists the players for whom an open question waits, and the time until each wait ends.
+   * @param {string} roomId
+   * @param {number} question
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.AwaitedPlayerList>}
+   */
+  async listAwaitedPlayers(roomId, question, options) {
+    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/questions/${question}/awaited`, options);
+  }
+
+  /**
+   * Ranks the accepted answers now. If that ends a wait, the winner is not verified. A ruled question keeps its ruling.
+   * @param {string} roomId
+   * @param {number} question
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.Outcome>}
+   */
+  async closeQuestion(roomId, question, options) {
+    const path = formatPath`/v1/rooms/${roomId}/questions/${question}/close`;
+    return this.#callApi('POST', path, addIdempotencyKey(options));
+  }
+
+  /**
    * @param {string} roomId
    * @param {number} question
    * @param {string} playerId

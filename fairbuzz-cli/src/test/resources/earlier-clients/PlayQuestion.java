@@ -10,7 +10,7 @@ void main(String[] arguments) throws Exception {
     var playerRuling = new CompletableFuture<ServerMessage.Ruling>();
     var feedEntries = new LinkedBlockingQueue<FeedEntry>();
     try (var host = new HostClient(HostClientOptions.of(List.of(URI.create(arguments[0])), arguments[1]));
-            var feed = FeedConsumer.start(host, Map.of(), (partition, page) -> feedEntries.addAll(page.rulings()));
+            var feed = FeedConsumer.start(host, partition -> null, (partition, previousCursor, page) -> feedEntries.addAll(page.rulings()));
             var players = new PlayerClient()) {
         String roomId = host.createRoom(RoomSettings.DEFAULT).get();
         PlayerGrant grant = host.createTokens(roomId, List.of("ana")).get().getFirst();

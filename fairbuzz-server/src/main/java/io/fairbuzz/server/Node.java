@@ -36,6 +36,7 @@ import io.fairbuzz.server.transport.CertificateAuthority;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NettyNodeTransport;
 import io.fairbuzz.server.transport.NodeCredentials;
+import io.fairbuzz.server.transport.ProtocolVersions;
 import io.fairbuzz.server.warmup.CollectionScheduler;
 import io.fairbuzz.server.warmup.NodeWarmUp;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -159,7 +160,8 @@ public final class Node implements AutoCloseable {
             }
             directoryLock.raiseFormat(2);
         }
-        // Until the cluster writes a protocol version, the earlier release can still take the directory back.
+        // Until the cluster writes a later protocol version, the previous release can still take the directory back.
+        directoryLock.raiseFormat(ProtocolVersions.SUPPORTED.min());
         cluster.addChangeListener(() -> directoryLock.raiseFormat(cluster.getProtocolVersion()));
         identity.verifyDirectory();
         ControlClient control = new ControlClient(clusterConfig, transport, cluster);

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.jspecify.annotations.Nullable;
 
 /** Saves a running cluster to a {@link BackupFile}. */
 final class BackupExporter {
@@ -31,7 +30,7 @@ final class BackupExporter {
 
     /**
      * Saves everything that was committed before this call, and returns the number of shards. {@code file} appears only once it is
-     * complete and durable. The backup starts over if the node that exports a shard fails, or an upgrade ends.
+     * complete and durable. The backup starts over if the node that exports a shard fails.
      */
     int saveCluster(Path file) throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
@@ -39,11 +38,9 @@ final class BackupExporter {
             try {
                 return writeFile(file, status);
             } catch (IOException exception) {
-                // A page without a checkpoint is refused as invalid once the protocol version has risen.
-                String restartCode = usesCheckpoints(status) ? "checkpoint_lost" : "invalid_field";
                 if (attempt == MAX_ATTEMPT_COUNT
                         || !(exception.getCause() instanceof HostApiException refusal
-                                && refusal.getProblem().code().equals(restartCode))) {
+                                && refusal.getProblem().code().equals("checkpoint_lost"))) {
                     throw exception;
                 }
                 System.err.println("fairbuzz: restarting the backup: " + exception.getMessage());
@@ -51,18 +48,17 @@ final class BackupExporter {
         }
     }
 
-    /** While a node of release 0.2.0 is a member, the backup has the format which that release restores. */
-    private static boolean usesCheckpoints(ClusterStatus status) {
-        return status.protocolVersion() >= NodeProtocol.VERSION_3;
-    }
-
     private int writeFile(Path file, ClusterStatus status) throws IOException, InterruptedException {
         if (status.shards().isEmpty()) {
             throw new IOException("the cluster has no shards yet");
         }
-        boolean usesCheckpoints = usesCheckpoints(status);
+        if (status.protocolVersion() < NodeProtocol.VERSION_4) {
+            throw new IOException("the cluster has protocol_version=" + status.protocolVersion()
+                    + ", but this release needs at least " + NodeProtocol.VERSION_4
+                    + "; take the backup with the `fairbuzz` command of the cluster's release");
+        }
         Map<Integer, Integer> pageCounts = new TreeMap<>();
-        String signingKeyId = usesCheckpoints ? client.listSigningKeyIds().getFirst() : null;
+        String signingKeyId = client.listSigningKeyIds().getFirst();
         DurableFiles.createFile(file, partialFile -> {
             try (ZipOutputStream zip =
                     new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
@@ -70,7 +66,7 @@ final class BackupExporter {
                 // An idempotency key is stored before its room, in the same or a lower shard.
                 // Descending order therefore saves each room's key.
                 for (ClusterStatus.ShardStatus shard : status.shards().reversed()) {
-                    Long checkpointId = usesCheckpoints ? client.createCheckpoint(shard.shard()) : null;
+                    long checkpointId = client.createCheckpoint(shard.shard());
                     pageCounts.put(shard.shard(), saveShard(shard.shard(), checkpointId, zip));
                 }
                 zip.putNextEntry(new ZipEntry(BackupFile.INDEX_ENTRY));
@@ -83,21 +79,18 @@ final class BackupExporter {
 
     /** Returns the first version whose readers know every exported value. An upgrade may have ended since {@code startStatus}. */
     private int readFormatVersion(ClusterStatus startStatus) throws IOException {
-        if (!usesCheckpoints(startStatus)) {
-            return 1;
-        }
         try {
-            return startStatus.protocolVersion() >= NodeProtocol.VERSION_4
-                            || client.waitForCurrentStatus().protocolVersion() >= NodeProtocol.VERSION_4
+            return startStatus.protocolVersion() >= NodeProtocol.VERSION_5
+                            || client.waitForCurrentStatus().protocolVersion() >= NodeProtocol.VERSION_5
                     ? BackupFile.FORMAT_VERSION
-                    : 2;
+                    : BackupFile.FORMAT_OF_PROTOCOL_4;
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new IOException("the backup was interrupted", exception);
         }
     }
 
-    private int saveShard(int shard, @Nullable Long checkpointId, ZipOutputStream zip) throws IOException {
+    private int saveShard(int shard, long checkpointId, ZipOutputStream zip) throws IOException {
         byte[] afterKey = new byte[0];
         for (int page = 0; ; page++) {
             byte[] bytes = client.exportPage(shard, checkpointId, afterKey);

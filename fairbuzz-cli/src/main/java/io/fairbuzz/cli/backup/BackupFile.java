@@ -2,6 +2,7 @@ package io.fairbuzz.cli.backup;
 
 import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.codec.MalformedDataException;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.model.HistoryOffsets;
 import io.fairbuzz.protocol.cluster.ClusterJson;
@@ -27,8 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A backup: a ZIP file with {@code backup.json} and the {@link BackupPage}s {@code shard-<shard>/<page>}. */
 public final class BackupFile implements Closeable {
-    /** Version 1 was read without checkpoints. Version 3 may hold values of protocol version 4. */
-    static final int FORMAT_VERSION = 3;
+    /** Version 1 was read without checkpoints. Version 4 may hold values of protocol version 5. */
+    static final int FORMAT_VERSION = 4;
+
+    /** The last version that release 0.4.0 reads. */
+    static final int FORMAT_OF_PROTOCOL_4 = 3;
 
     static final String INDEX_ENTRY = "backup.json";
     /** {@code pageCounts} is by shard ID. {@code signingKeyId} names the key that signed the cluster's certificates; null in version 1. */
@@ -118,6 +122,11 @@ public final class BackupFile implements Closeable {
         } catch (ZipException exception) {
             throw new IOException(file + " is not a complete backup: " + exception.getMessage(), exception);
         }
+    }
+
+    /** Returns the protocol version that a reader of the backup's values needs. */
+    int getProtocolVersion() {
+        return index.formatVersion() > FORMAT_OF_PROTOCOL_4 ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
     }
 
     private static Index readIndex(ZipFile zip) throws IOException {

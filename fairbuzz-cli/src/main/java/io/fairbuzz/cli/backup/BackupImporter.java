@@ -41,7 +41,8 @@ record BackupImporter(AdminClient client, BackupFile backup) {
         while (!progress.finished()) {
             int index = progress.pageCount();
             boolean isLast = index >= pages.getPageCount();
-            byte[] page = new BackupPage(isLast ? List.of() : pages.readPage(index)).encode();
+            byte[] page =
+                    new BackupPage(backup.getProtocolVersion(), isLast ? List.of() : pages.readPage(index)).encode();
             progress = client.importPage(shard, backupId, index, isLast, page);
         }
     }

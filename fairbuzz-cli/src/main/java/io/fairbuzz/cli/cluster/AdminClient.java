@@ -4,7 +4,6 @@ import io.fairbuzz.client.host.HostApiException;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.client.host.HostResponse;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.cluster.BackupCheckpoint;
 import io.fairbuzz.protocol.cluster.ClusterJson;
@@ -55,14 +54,13 @@ public final class AdminClient implements AutoCloseable {
         return Objects.requireNonNull(lastStatus.get());
     }
 
-    /** A deposed control leader can still report its old map. From version 4 on, the feed partitions come from a confirmed one. */
+    /** A deposed control leader can still report its old map. The feed partitions come from a confirmed one. */
     private boolean hasAllShards(ClusterStatus status) throws IOException {
-        return status.protocolVersion() < NodeProtocol.VERSION_4
-                || status.shards().stream()
-                        .map(shard -> String.valueOf(shard.shard()))
-                        .collect(Collectors.toSet())
-                        .containsAll(HostJson.decode(sendRequest("GET", "/v1/feeds"), FeedPartitions.class)
-                                .partitions());
+        return status.shards().stream()
+                .map(shard -> String.valueOf(shard.shard()))
+                .collect(Collectors.toSet())
+                .containsAll(HostJson.decode(sendRequest("GET", "/v1/feeds"), FeedPartitions.class)
+                        .partitions());
     }
 
     public void setDraining(String nodeId, boolean draining) throws IOException {
@@ -83,11 +81,11 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** {@code checkpointId} is null for a cluster at protocol version 2, which has no checkpoints. */
-    public byte[] exportPage(int shard, @Nullable Long checkpointId, byte[] afterKey) throws IOException {
+    public byte[] exportPage(int shard, long checkpointId, byte[] afterKey) throws IOException {
         return sendRequest(
                 "GET",
-                getShardPath(shard) + "/backup?after=" + HexFormat.of().formatHex(afterKey)
-                        + (checkpointId == null ? "" : "&checkpoint_id=" + checkpointId));
+                getShardPath(shard) + "/backup?after=" + HexFormat.of().formatHex(afterKey) + "&checkpoint_id="
+                        + checkpointId);
     }
 
     public ImportProgress importPage(int shard, String backupId, int index, boolean isLast, byte[] page)

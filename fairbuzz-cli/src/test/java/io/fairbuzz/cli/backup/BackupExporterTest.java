@@ -2,6 +2,7 @@ package io.fairbuzz.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -17,19 +18,13 @@ import java.util.List;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BackupExporterTest {
-    private volatile int protocolVersion = 2;
+    private volatile int protocolVersion = 4;
+    private volatile int laterProtocolVersion = 4;
     private volatile String shardsJson = "{\"shard\": 0}";
-
-    @Test
-    void startsOverWhenTheProtocolVersionRises(@TempDir Path directory) throws Exception {
-        saveBackup(directory);
-
-        try (var backup = new BackupFile(directory.resolve("backup"))) {
-            assertThat(backup.isFromCheckpoints()).isTrue();
-        }
-    }
 
     private int saveBackup(Path directory) throws Exception {
         HttpServer server = HttpServer.create(
@@ -44,41 +39,48 @@ class BackupExporterTest {
     }
 
     @Test
-    void backupDuringTheEndOfAnUpgradeHasTheFormatOfTheNewRelease(@TempDir Path directory) throws Exception {
+    void refusesAClusterOfAnEarlierRelease(@TempDir Path directory) {
         protocolVersion = 3;
+        shardsJson = "{\"shard\": 0}, {\"shard\": 1}";
+
+        assertThatThrownBy(() -> saveBackup(directory))
+                .hasMessageContainingAll("protocol_version=3", "the cluster's release");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 3", "5, 4"})
+    void formatDependsOnTheProtocolVersionAtTheEndOfTheBackup(
+            int finalVersion, int expectedFormat, @TempDir Path directory) throws Exception {
+        laterProtocolVersion = finalVersion;
+        shardsJson = "{\"shard\": 0}, {\"shard\": 1}";
 
         saveBackup(directory);
 
         try (var zip = new ZipFile(directory.resolve("backup").toFile())) {
             assertThat(zip.getInputStream(zip.getEntry(BackupFile.INDEX_ENTRY)))
                     .asString(UTF_8)
-                    .contains("\"format_version\":3");
+                    .contains("\"format_version\":" + expectedFormat);
         }
     }
 
     @Test
     void savesAShardThatADeposedControlLeaderOmits(@TempDir Path directory) throws Exception {
-        protocolVersion = 4;
-
         assertThat(saveBackup(directory)).isEqualTo(2);
     }
 
-    /** The first status lacks shard 1, and the upgrade ends right after it. */
+    /** The first status lacks shard 1, and the later ones have {@link #laterProtocolVersion}. */
     private void serveRequest(HttpExchange exchange) throws IOException {
         String target = exchange.getRequestURI().toString();
         if (target.equals("/v1/cluster")) {
             String status = """
                     {"protocol_version": %d, "control_leader": "n1", "shards": [%s]}""".formatted(protocolVersion, shardsJson);
             shardsJson = "{\"shard\": 0}, {\"shard\": 1}";
-            protocolVersion = 4;
+            protocolVersion = laterProtocolVersion;
             sendResponse(exchange, 200, status.getBytes(UTF_8));
         } else if (target.equals("/v1/feeds")) {
             sendResponse(exchange, 200, "{\"partitions\": [\"0\", \"1\"]}".getBytes(UTF_8));
         } else if (target.contains("checkpoint_id=")) {
-            sendResponse(exchange, 200, new BackupPage(List.of()).encode());
-        } else if (target.contains("/backup")) {
-            sendResponse(exchange, 400, """
-                    {"status": 400, "code": "invalid_field", "detail": "checkpoint_id is required"}""".getBytes(UTF_8));
+            sendResponse(exchange, 200, new BackupPage(4, List.of()).encode());
         } else {
             sendResponse(exchange, 200, """
                     {"checkpoint_id": 1, "keys": [{"kid": "k", "kty": "OKP", "crv": "Ed25519", "x": "%s"}]}""".formatted("A".repeat(43)).getBytes(UTF_8));

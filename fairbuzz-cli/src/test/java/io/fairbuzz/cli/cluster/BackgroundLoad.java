@@ -7,9 +7,6 @@ import io.fairbuzz.cli.launcher.JavaCommand;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.loadtest.history.HistoryFile;
 import io.fairbuzz.loadtest.history.RoomHistory;
-import io.fairbuzz.loadtest.report.Summary;
-import io.fairbuzz.loadtest.workload.Workload;
-import io.fairbuzz.loadtest.workload.WorkloadFile;
 import io.fairbuzz.protocol.host.HostJson;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -89,22 +86,6 @@ record BackgroundLoad(Process process, Path logFile, int roundCount) implements 
                 .collect(Collectors.joining("\n"));
         System.out.println(report);
         assertThat(exitCode).as("exit code; %s has:%n%s", logFile, report).isZero();
-    }
-
-    /** Like {@link #assertPassed}, with the verification rule of 0.2.0 for the questions sent before {@code upgradedAt}. */
-    void assertPassedAcrossUpgrade(long upgradedAt) throws IOException, InterruptedException {
-        process.waitFor();
-        assertThat(Files.readString(logFile)).contains("Wrote " + logFile.resolveSibling("report.json"));
-        Workload workload = WorkloadFile.readWorkload(logFile.resolveSibling("workload.json"));
-        Summary summary = new Summary();
-        for (RoomHistory room : readRooms()) {
-            room.questions.forEach(question -> question.precedesUpgrade = question.sentAt < upgradedAt);
-            summary.addRoom(room, workload);
-        }
-        assertThat(summary.findings.hasFailure())
-                .as("a failure in %s", HostJson.MAPPER.writeValueAsString(summary.findings))
-                .isFalse();
-        assertThat(summary.findings.rulingCount).isEqualTo((long) workload.roomCount() * roundCount);
     }
 
     @Override

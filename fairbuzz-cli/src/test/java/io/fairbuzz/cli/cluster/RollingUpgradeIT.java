@@ -30,7 +30,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Replaces the nodes of an earlier release, whose launcher .ci/run passes in {@code FAIRBUZZ_PREVIOUS_BIN}, under load. */
+/** Replaces the nodes of the previous release, whose launcher .ci/run passes in {@code FAIRBUZZ_PREVIOUS_BIN}, under load. */
 @Tag("slow")
 @Timeout(480)
 @EnabledIfEnvironmentVariable(named = "FAIRBUZZ_PREVIOUS_BIN", matches = ".+")
@@ -40,6 +40,8 @@ class RollingUpgradeIT {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final Duration UPGRADED_LOAD_DURATION = Duration.ofSeconds(30);
+    private static final byte[] ALLOWLIST_BODY =
+            HostJson.encode(QuestionBody.of("?").withAllowedPlayers(List.of("a")));
     private static final String ORDINARY_WORKLOAD = """
         {"rooms": 12, "players": 400, "churn_per_round": 0.01, "judgement_share": 0.5}
         """;
@@ -86,17 +88,11 @@ class RollingUpgradeIT {
                 var buzzerLoad = BackgroundLoad.startLoad(manifestFile, ROUND_COUNT, formatBuzzerWorkload(0));
                 var moderator = new BackgroundModerator(host)) {
             int previousVersion = admin.getStatus().protocolVersion();
-            assertThat(previousVersion).isIn(NodeProtocol.VERSION_2, NodeProtocol.VERSION_3);
-            // A primary of release 0.2.0 verifies a winner against their own prompt. Every later release is held to the
-            // room's first.
-            long lastOldRuleAt = 0;
+            assertThat(previousVersion).isEqualTo(NodeProtocol.VERSION_4);
             for (NodeEntry node : manifest.nodes()) {
                 moderator.waitForFurtherRooms(8);
                 assertThat(admin.getStatus().protocolVersion()).isEqualTo(previousVersion);
                 upgradeNode(node);
-                if (previousVersion == NodeProtocol.VERSION_2) {
-                    lastOldRuleAt = System.currentTimeMillis() * 1000;
-                }
                 int nodeIndex = manifest.nodes().indexOf(node);
                 Polling.waitUntil(
                         () -> host.sendOnce(nodeIndex, "GET", "/readyz", null)
@@ -105,19 +101,12 @@ class RollingUpgradeIT {
                                 && admin.getStatus().risks().isEmpty(),
                         "no risk after the upgrade of " + node.nodeId(),
                         TIMEOUT);
-                if (previousVersion >= NodeProtocol.VERSION_3) {
-                    waitUntilAllowlistIsAccepted(host, nodeIndex);
-                } else if (nodeIndex < manifest.nodes().size() - 1) {
-                    assertAllowlistIsRefused(host, nodeIndex);
-                }
+                assertThat(sendQuestionRequest(host, nodeIndex, "PUT", "", ALLOWLIST_BODY)
+                                .status())
+                        .isIn(200, 201);
             }
             Polling.waitUntil(
                     () -> admin.getStatus().protocolVersion() > previousVersion, "a higher protocol_version", TIMEOUT);
-            for (int nodeIndex = 0; nodeIndex < manifest.nodes().size(); nodeIndex++) {
-                waitUntilAllowlistIsAccepted(host, nodeIndex);
-            }
-            // The checker expects a successor from past the cutoff, which only this version's rulings have. The
-            // moderator judges the earlier buzzer questions.
             try (var judgedLoad = BackgroundLoad.startLoad(manifestFile, 8, formatBuzzerWorkload(1))) {
                 Thread.sleep(UPGRADED_LOAD_DURATION);
                 moderator.waitForFurtherRooms(1);
@@ -127,36 +116,22 @@ class RollingUpgradeIT {
             }
 
             moderator.assertWritesAreStored(manifest.nodes().size());
-            ordinaryLoad.assertPassedAcrossUpgrade(lastOldRuleAt);
-            buzzerLoad.assertPassedAcrossUpgrade(lastOldRuleAt);
+            ordinaryLoad.assertPassed();
+            buzzerLoad.assertPassed();
             assertThat(processes).allMatch(Process::isAlive);
             assertThat(Main.createCommandLine().execute("status", "--cluster=" + manifestFile))
                     .isZero();
         }
     }
 
-    /** The node after {@code upgradedIndex} still runs the previous release. */
-    private static void assertAllowlistIsRefused(HostClient host, int upgradedIndex) {
-        assertThat(openAllowlistQuestion(host, upgradedIndex).body()).asString().contains("upgrade_incomplete");
-        assertThat(openAllowlistQuestion(host, upgradedIndex + 1).body())
-                .asString()
-                .contains("allowed_players is not a known field");
-    }
-
-    /** A node accepts an allowlist once it writes the new protocol version. */
-    private static void waitUntilAllowlistIsAccepted(HostClient host, int nodeIndex) throws Exception {
-        Polling.waitUntil(
-                () -> openAllowlistQuestion(host, nodeIndex).status() == 201,
-                "an allowlist on nodeIndex=" + nodeIndex,
-                TIMEOUT);
-    }
-
-    private static HostResponse openAllowlistQuestion(HostClient host, int nodeIndex) {
-        String path = "/v1/rooms/" + host.createRoom(RoomSettings.DEFAULT).join() + "/questions/1";
-        byte[] body = HostJson.encode(QuestionBody.of("?").withAllowedPlayers(List.of("a")));
+    /** Sends a request about question 1 of a new room. */
+    private static HostResponse sendQuestionRequest(
+            HostClient host, int nodeIndex, String method, String pathSuffix, byte[] body) {
+        String path = "/v1/rooms/" + host.createRoom(RoomSettings.DEFAULT).join() + "/questions/1" + pathSuffix;
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        // A shard that is changing its primary says nothing about the allowlist.
-        return Stream.generate(() -> host.sendOnce(nodeIndex, "PUT", path, body).join())
+        // A shard that is changing its primary says nothing about the request.
+        return Stream.generate(
+                        () -> host.sendOnce(nodeIndex, method, path, body).join())
                 .dropWhile(response -> response.isRetryable() && deadlineNanos - System.nanoTime() > 0)
                 .findFirst()
                 .orElseThrow();

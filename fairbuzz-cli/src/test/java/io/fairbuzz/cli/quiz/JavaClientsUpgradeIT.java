@@ -17,10 +17,9 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs a program of release 0.1.0 with the Java clients of each release. .ci/run passes the launchers of 0.1.0 and 0.2.0. */
+/** Runs a program of the previous release with its Java clients, and with this release's. .ci/run passes that release's launcher. */
 @Tag("slow")
 @Timeout(180)
-@EnabledIfEnvironmentVariable(named = "FAIRBUZZ_OLD_BIN", matches = ".+")
 @EnabledIfEnvironmentVariable(named = "FAIRBUZZ_PREVIOUS_BIN", matches = ".+")
 class JavaClientsUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -29,10 +28,9 @@ class JavaClientsUpgradeIT {
     @Test
     void clientsOfEachReleasePlayAQuestion() throws Exception {
         try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory.resolve("cluster"), 1))) {
-            for (String classPath : List.of(
-                    findClassPath("FAIRBUZZ_OLD_BIN"),
-                    findClassPath("FAIRBUZZ_PREVIOUS_BIN"),
-                    System.getProperty("java.class.path"))) {
+            for (String classPath :
+                    List.of(findClassPath("FAIRBUZZ_PREVIOUS_BIN"), System.getProperty("java.class.path"))) {
+
                 assertThat(playQuestion(classPath, cluster.getManifest()))
                         .as(classPath)
                         .contains("host: ana", "player: ana", "answer: ranked", "feed: ana");
@@ -47,24 +45,16 @@ class JavaClientsUpgradeIT {
         }
     }
 
-    /** For the current release, applies the upgrade step of the changelog's 0.4.0. */
-    private Path writeProgram(String classPath) throws Exception {
-        String source = Files.readString(Path.of(
-                getClass().getResource("/earlier-clients/PlayQuestion.java").toURI()));
-        if (classPath.equals(System.getProperty("java.class.path"))) {
-            source = source.replace(
-                    "Map.of(), (partition, page)", "partition -> null, (partition, previousCursor, page)");
-        }
-        return Files.writeString(directory.resolve("PlayQuestion.java"), source);
-    }
-
     private List<String> playQuestion(String classPath, ClusterManifest manifest) throws Exception {
         Path outputFile = directory.resolve("output");
         Process program = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/java",
                         "-cp",
                         classPath,
-                        writeProgram(classPath).toString(),
+                        Path.of(getClass()
+                                        .getResource("/earlier-clients/PlayQuestion.java")
+                                        .toURI())
+                                .toString(),
                         manifest.nodes().getFirst().httpUrl(),
                         manifest.apiKey())
                 .redirectErrorStream(true)

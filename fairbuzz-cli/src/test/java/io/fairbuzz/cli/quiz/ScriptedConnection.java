@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 public final class ScriptedConnection implements WebSocket.Listener {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    final CompletableFuture<Integer> closeCode = new CompletableFuture<>();
+    public final CompletableFuture<Integer> closeCode = new CompletableFuture<>();
     final CompletableFuture<String> closeReason = new CompletableFuture<>();
     final List<JsonNode> frames = new CopyOnWriteArrayList<>();
 
@@ -55,7 +55,7 @@ public final class ScriptedConnection implements WebSocket.Listener {
         welcome.thenRun(() -> sendClose(code, reason));
     }
 
-    private synchronized void sendClose(int code, String reason) {
+    public synchronized void sendClose(int code, String reason) {
         lastWrite = lastWrite.thenCompose(socket -> socket.sendClose(code, reason));
     }
 
@@ -78,7 +78,7 @@ public final class ScriptedConnection implements WebSocket.Listener {
     }
 
     /** {@code question} is 0 for a type that has no such field. */
-    JsonNode awaitFrame(String type, int question) throws InterruptedException {
+    public JsonNode awaitFrame(String type, int question) throws InterruptedException {
         return awaitFrames(type, question, 1).getFirst();
     }
 

@@ -102,7 +102,7 @@ class StorageScaleIT {
         void sendPage(AdminClient admin, int shard, boolean isLast) {
             try {
                 // A page is stored from its end.
-                admin.importPage(shard, "0", pageIndex++, isLast, new BackupPage(page.reversed()).encode());
+                admin.importPage(shard, "0", pageIndex++, isLast, new BackupPage(5, page.reversed()).encode());
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             }

@@ -66,9 +66,15 @@ record StoredFixture(String name) {
     }
 
     static HostClient connectClient(LocalCluster cluster) throws IOException {
-        ClusterManifest manifest = cluster.getManifest();
+        return connectClient(cluster.getManifest());
+    }
+
+    static HostClient connectClient(ClusterManifest manifest) {
         return new HostClient(HostClientOptions.of(
-                List.of(URI.create(manifest.nodes().getFirst().httpUrl())), manifest.apiKey()));
+                manifest.nodes().stream()
+                        .map(node -> URI.create(node.httpUrl()))
+                        .toList(),
+                manifest.apiKey()));
     }
 
     private JsonNode readResponses() throws IOException {

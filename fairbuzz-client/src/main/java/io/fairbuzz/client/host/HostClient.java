@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.PackageVersion;
 import io.fairbuzz.protocol.host.AnswerPage;
 import io.fairbuzz.protocol.host.AnswerReport;
+import io.fairbuzz.protocol.host.AwaitedPlayerList;
 import io.fairbuzz.protocol.host.BulkMediaResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.BulkOpenRoom;
@@ -267,6 +268,19 @@ public final class HostClient implements AutoCloseable {
     public CompletableFuture<Judgement> disqualifyPlayer(String roomId, int question, String playerId, String reason) {
         return sendJudgement(
                 getQuestionPath(roomId, question) + "/disqualifications/" + encodeSegment(playerId), reason);
+    }
+
+    /** Lists the players for whom an open question waits, and the time until each wait ends. */
+    public CompletableFuture<AwaitedPlayerList> listAwaitedPlayers(String roomId, int question) {
+        return readDocument(getQuestionPath(roomId, question) + "/awaited", AwaitedPlayerList.class);
+    }
+
+    /** Ranks the accepted answers now. If that ends a wait, the winner is not verified. A ruled question keeps its ruling. */
+    public CompletableFuture<Outcome> closeQuestion(String roomId, int question) {
+        return transport
+                .sendWithRetry(createWrite(HttpMethod.POST, getQuestionPath(roomId, question) + "/close", null)
+                        .withIdempotencyKey())
+                .thenApply(response -> response.decodeBody(Outcome.class));
     }
 
     /** Returns a ruled question's current winner, with its judgements applied. */

@@ -3,7 +3,6 @@ package io.fairbuzz.core.archive;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
-import io.fairbuzz.core.codec.NodeProtocol;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +20,8 @@ public record RoomMetadata(@Nullable String name, int retentionSeconds, long cre
         this(name, retentionSeconds, 0);
     }
 
-    /** Returns this value unchanged if the cluster's {@code protocolVersion} cannot store the time. */
-    public RoomMetadata withCreationTime(long epochMillis, int protocolVersion) {
-        return protocolVersion >= NodeProtocol.VERSION_3 ? new RoomMetadata(name, retentionSeconds, epochMillis) : this;
+    public RoomMetadata withCreationTime(long epochMillis) {
+        return new RoomMetadata(name, retentionSeconds, epochMillis);
     }
 
     public static RoomMetadata read(BinaryReader reader) {

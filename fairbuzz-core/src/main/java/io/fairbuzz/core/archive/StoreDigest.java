@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The checksum of a bounded run of a shard's stored values. It is equal on all replicas at one log index.
  *
  * @param nextAfterKey where the next run starts; empty at the end of the store
- * @param hasFormat1Results whether the run has results of release 0.1.0, for which release 0.3.0 computes another checksum
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record StoreDigest(long checksum, byte[] nextAfterKey, boolean hasFormat1Results) {
+public record StoreDigest(long checksum, byte[] nextAfterKey) {
     private static final int MAX_RUN_BYTES = 64 * 1024;
 
     /** Omits the data of deleted rooms, which each replica erases in its own time. */
@@ -31,8 +30,7 @@ public record StoreDigest(long checksum, byte[] nextAfterKey, boolean hasFormat1
                 .digest(new BinaryWriter().writeList(values).toByteArray());
         return new StoreDigest(
                 ByteBuffer.wrap(hash).getLong(),
-                values.isEmpty() ? new byte[0] : values.getLast().key(),
-                values.stream().anyMatch(stored -> isOfFormat1Ruling(archive, ArchiveKeys.RESULT_PAGES, stored.key())));
+                values.isEmpty() ? new byte[0] : values.getLast().key());
     }
 
     /** Removes what depends on whether a replica has a write of release 0.1.0 from that release's snapshot or from its log. */

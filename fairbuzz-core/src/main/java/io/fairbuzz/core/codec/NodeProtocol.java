@@ -2,13 +2,10 @@ package io.fairbuzz.core.codec;
 
 /** The versions of all that one node reads from another: messages, log records and snapshots. */
 public final class NodeProtocol {
-    /** Of release 0.2.0. Every supported release reads it. */
-    public static final int VERSION_2 = 2;
-
-    /** Of release 0.3.0. What it introduced may be written only once every reader has at least this version. */
+    /** Of release 0.3.0. */
     public static final int VERSION_3 = 3;
 
-    /** Of release 0.4.0. What it introduced may be written only once every reader has at least this version. */
+    /** Of release 0.4.0. Every member reads it, because a rolling upgrade starts from that release. */
     public static final int VERSION_4 = 4;
 
     /** Of release 0.5.0. What it introduced may be written only once every reader has at least this version. */

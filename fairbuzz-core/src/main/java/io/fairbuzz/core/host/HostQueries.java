@@ -3,7 +3,6 @@ package io.fairbuzz.core.host;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.RulingHeader;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Room;
@@ -11,7 +10,6 @@ import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,9 +24,9 @@ public final class HostQueries {
     private final boolean readOnly;
     private final ListQueries lists;
 
-    /** Creates an instance that knows the age of no question, for a cluster of this release. */
+    /** Creates an instance that knows the age of no question. */
     public HostQueries(ShardState state, boolean readOnly) {
-        this(state, readOnly, _ -> Durations.UNKNOWN, NodeProtocol.VERSION_4);
+        this(state, readOnly, _ -> Durations.UNKNOWN);
     }
 
     /**
@@ -36,54 +34,12 @@ public final class HostQueries {
      *
      * @param readOnly marks a restored shard, which cannot know what happened after its backup
      * @param questionAges by room ID, the age of the open question in microseconds, or {@link Durations#UNKNOWN}
-     * @param protocolVersion the version that every member reads
      */
-    public HostQueries(ShardState state, boolean readOnly, ToLongFunction<String> questionAges, int protocolVersion) {
+    public HostQueries(ShardState state, boolean readOnly, ToLongFunction<String> questionAges) {
         this.state = state;
         this.archive = state.getArchive();
         this.readOnly = readOnly;
-        this.lists = new ListQueries(state, readOnly, questionAges, protocolVersion);
-    }
-
-    /** Returns whether only the primary can answer {@code request}. */
-    public static boolean needsPrimary(HostRequest request) {
-        return switch (request) {
-            case HostRequest.CreateRoom _,
-                    HostRequest.OpenQuestion _,
-                    HostRequest.ReserveTokens _,
-                    HostRequest.ClaimRoomId _,
-                    HostRequest.OpenQuestions _,
-                    HostRequest.PrepareOpenings _,
-                    HostRequest.AnnounceMedia _,
-                    HostRequest.GetMedia _,
-                    HostRequest.Judge _,
-                    HostRequest.SetBan _,
-                    HostRequest.GetFencingToken _,
-                    HostRequest.Fenced _,
-                    HostRequest.RemovePlayer _,
-                    HostRequest.ErasePlayer _,
-                    HostRequest.CloseRoom _,
-                    HostRequest.DeleteRoom _,
-                    HostRequest.AppendEmptyEntry _,
-                    HostRequest.ImportPage _,
-                    HostRequest.MergeRoster _,
-                    HostRequest.MigrateRoster _ -> true;
-            case HostRequest.GetRoom _,
-                    HostRequest.GetRuling _,
-                    HostRequest.GetAnswer _,
-                    HostRequest.GetFeed _,
-                    HostRequest.ListRooms _,
-                    HostRequest.ListPlayers _,
-                    HostRequest.ListQuestions _,
-                    HostRequest.GetQuestion _,
-                    HostRequest.ListAnswers _,
-                    HostRequest.CreateCheckpoint _,
-                    HostRequest.ExportCheckpoint _,
-                    HostRequest.GetRestoreState _,
-                    HostRequest.GetWithheldRulings _,
-                    HostRequest.FindRoomClaim _,
-                    HostRequest.ExportValues _ -> false;
-        };
+        this.lists = new ListQueries(state, readOnly, questionAges);
     }
 
     /** Returns the page if the ruling is stored. Any thread may call this. */
@@ -92,8 +48,7 @@ public final class HostQueries {
         if (header == null || archive.getRooms().isDeleted(request.roomId())) {
             return null;
         }
-        return new HostReply.RulingPage(
-                header.summary(), archive.readRanking(header, request.offset(), request.limit()));
+        return HostReply.RulingPage.load(archive, header, request);
     }
 
     /** For the shard's thread. */
@@ -131,9 +86,6 @@ public final class HostQueries {
             case HostRequest.GetRestoreState _ -> new QueryStep.Done(HostReply.RestoreState.load(archive.getRestore()));
             case HostRequest.FindRoomClaim find ->
                 new QueryStep.Done(new HostReply.FoundClaim(archive.getRooms().findClaim(find.keyHash())));
-            case HostRequest.ExportValues export ->
-                new QueryStep.Done(
-                        new HostReply.Values(archive.exportValues(HexFormat.of().parseHex(export.afterKey()))));
             default -> throw new IllegalArgumentException("not a query: " + request);
         };
     }

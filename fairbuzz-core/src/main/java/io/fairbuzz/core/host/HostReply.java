@@ -1,5 +1,6 @@
 package io.fairbuzz.core.host;
 
+import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.RestoreStore;
@@ -88,10 +89,32 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
-    record RulingPage(RulingSummary summary, List<RankingEntry> entries) implements HostReply {
+    record RulingPage(RulingSummary summary, int missingCount, List<RankingEntry> entries) implements HostReply {
+        public RulingPage(RulingSummary summary, List<RankingEntry> entries) {
+            this(summary, CloseEvidence.UNKNOWN_COUNT, entries);
+        }
+
+        public static RulingPage load(Archive archive, RulingHeader header, HostRequest.GetRuling request) {
+            return new RulingPage(
+                    header.summary(),
+                    header.evidence().missingCount(),
+                    archive.readRanking(header, request.offset(), request.limit()));
+        }
+
+        static RulingPage read(BinaryReader reader) {
+            return new RulingPage(
+                    RulingSummary.read(reader),
+                    reader.skipExtensionMarker() ? reader.readInt() : CloseEvidence.UNKNOWN_COUNT,
+                    reader.readList(RankingEntry::read));
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(4).writeValue(summary).writeList(entries);
+            writer.writeByte(4).writeValue(summary);
+            if (missingCount != CloseEvidence.UNKNOWN_COUNT) {
+                writer.writeExtensionMarker().writeNumber(missingCount);
+            }
+            writer.writeList(entries);
         }
     }
 
@@ -323,12 +346,19 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
+    record Awaited(AwaitedPlayers players) implements HostReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(210).writeValue(players);
+        }
+    }
+
     static HostReply read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Created(reader.readBoolean());
 
             case 3 -> new TokensReserved(reader.readLong());
-            case 4 -> new RulingPage(RulingSummary.read(reader), reader.readList(RankingEntry::read));
+            case 4 -> RulingPage.read(reader);
             case 5 -> new Pending();
             case 6 ->
                 new AnswerState(
@@ -368,6 +398,7 @@ public sealed interface HostReply extends Encodable {
             case 70 -> new Media(MediaAnnouncement.read(reader), new MediaProgress(reader.readInt(), reader.readInt()));
             case 150 -> new OpeningsPrepared(reader.readLong(), reader.readLong(), reader.readLong());
             case 151 -> new WithheldRulings(reader.readList(QuestionId::read));
+            case 210 -> new Awaited(AwaitedPlayers.read(reader));
             default -> throw reader.createTagError(HostReply.class);
         };
     }

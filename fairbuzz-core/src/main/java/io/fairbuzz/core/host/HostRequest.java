@@ -27,7 +27,12 @@ public sealed interface HostRequest extends Encodable {
 
     /** Returns the protocol version that every member must read before a primary may accept this request. */
     default int getProtocolVersion() {
-        return NodeProtocol.VERSION_2;
+        return NodeProtocol.VERSION_4;
+    }
+
+    /** Returns one request for each question that this request opens. */
+    default List<OpenQuestion> listOpenings() {
+        return this instanceof OpenQuestion opening ? List.of(opening) : List.of();
     }
 
     /** Returns the command inside a {@link Fenced}, and otherwise this request. */
@@ -96,14 +101,6 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** Reads the stored values after the hex key {@code afterKey}, for a backup at protocol version 2. Answered with {@link HostReply.Values}. */
-    record ExportValues(String afterKey) implements HostRequest {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(8).writeHex(afterKey);
-        }
-    }
-
     /** Idempotent. Answered with {@link HostReply.Created}. */
     record CreateRoom(String roomId, RoomSettings settings, RoomMetadata metadata) implements HostRequest {
         public CreateRoom(String roomId, RoomSettings settings) {
@@ -168,6 +165,7 @@ public sealed interface HostRequest extends Encodable {
             return new OpenQuestions(questions, settings, allowlists, time);
         }
 
+        @Override
         public List<OpenQuestion> listOpenings() {
             return questions.stream()
                     .map(id -> {
@@ -185,7 +183,7 @@ public sealed interface HostRequest extends Encodable {
             if (reveal != null) {
                 return NodeProtocol.VERSION_5;
             }
-            return allowlists.isEmpty() ? settings.getProtocolVersion() : NodeProtocol.VERSION_3;
+            return settings.getProtocolVersion();
         }
 
         static OpenQuestions read(BinaryReader reader, boolean hasAllowlists) {
@@ -359,7 +357,7 @@ public sealed interface HostRequest extends Encodable {
 
         @Override
         public int getProtocolVersion() {
-            return idempotencyKey == null ? command.getProtocolVersion() : NodeProtocol.VERSION_4;
+            return command.getProtocolVersion();
         }
 
         @Override
@@ -379,7 +377,7 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** Like {@link ExportValues}, on the replica that holds the checkpoint. */
+    /** Reads the stored values after the hex key {@code afterKey}, on the replica that holds the checkpoint. Answered with {@link HostReply.Values}. */
     record ExportCheckpoint(long checkpointId, String afterKey) implements HostRequest {
         @Override
         public void write(BinaryWriter writer) {
@@ -414,31 +412,13 @@ public sealed interface HostRequest extends Encodable {
     /** Answered with {@link HostReply.Created}. */
     record MergeRoster(RosterPage page) implements HostRequest {
         @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
-        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(80).writeValue(page);
         }
     }
 
-    /** Only release 0.3.0 sends this request, and it is refused. */
-    record MigrateRoster() implements HostRequest {
-        @Override
-        public void write(BinaryWriter writer) {
-            writer.writeByte(55);
-        }
-    }
-
     /** Answered with {@link HostReply.Created} once no read returns the erased data. */
     record ErasePlayer(String roomId, String playerId) implements HostRequest {
-        @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_3;
-        }
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(61).writeString(roomId).writeString(playerId);
@@ -448,11 +428,6 @@ public sealed interface HostRequest extends Encodable {
     /** Requires at least one room. Answered with {@link HostReply.Replies}, which has a {@link HostReply.Created} or a failure for each. */
     record AnnounceMedia(List<String> roomIds, List<String> urls) implements HostRequest {
         @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_3;
-        }
-
-        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(70).writeStrings(roomIds).writeStrings(urls);
         }
@@ -461,13 +436,34 @@ public sealed interface HostRequest extends Encodable {
     /** Answered with {@link HostReply.Media}. */
     record GetMedia(String roomId) implements HostRequest {
         @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(71).writeString(roomId);
+        }
+    }
+
+    /** Rules an open question on its accepted answers. Answered with {@link HostReply.Created} once the question has a ruling. */
+    record CloseQuestion(String roomId, int question) implements HostRequest {
+        @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_3;
+            return NodeProtocol.VERSION_5;
         }
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(71).writeString(roomId);
+            writer.writeByte(210).writeString(roomId).writeNumber(question);
+        }
+    }
+
+    /** Answered with {@link HostReply.Awaited}. */
+    record ListAwaitedPlayers(String roomId, int question) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(211).writeString(roomId).writeNumber(question);
         }
     }
 
@@ -480,8 +476,6 @@ public sealed interface HostRequest extends Encodable {
                 new GetRuling(
                         reader.readString(), reader.readInt(), reader.readInt(), reader.readInt(), reader.readInt());
             case 6 -> new GetAnswer(reader.readString(), reader.readInt(), reader.readString());
-
-            case 8 -> new ExportValues(reader.readHex());
 
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));
             case 3 ->
@@ -509,7 +503,6 @@ public sealed interface HostRequest extends Encodable {
             case 52 -> new ImportPage(RestorePage.read(reader));
             case 53 -> new GetRestoreState();
             case 54 -> new FindRoomClaim(reader.readHex());
-            case 55 -> new MigrateRoster();
             case 80 -> new MergeRoster(RosterPage.read(reader));
             case 60 -> OpenQuestions.read(reader, true);
             case 61 -> new ErasePlayer(reader.readString(), reader.readString());
@@ -519,6 +512,8 @@ public sealed interface HostRequest extends Encodable {
             case 150 -> new PrepareOpenings(reader.readList(QuestionId::read), QuestionSettings.read(reader));
             case 151 -> new GetWithheldRulings(reader.readOptional(QuestionId::read), reader.readInt());
             case 152 -> OpenQuestions.read(reader, true).withReveal(RevealTime.read(reader));
+            case 210 -> new CloseQuestion(reader.readString(), reader.readInt());
+            case 211 -> new ListAwaitedPlayers(reader.readString(), reader.readInt());
             default -> throw reader.createTagError(HostRequest.class);
         };
     }

@@ -8,7 +8,6 @@ import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LateWinners;
 import java.util.List;
 
@@ -16,17 +15,12 @@ import java.util.List;
 public record JudgedRuling(
         RulingHeader header, List<StoredJudgement> judgements, QuestionOutcome outcome, List<LateWinner> lateWinners)
         implements Encodable {
-    /** {@code protocolVersion} is the cluster's. A node of release 0.2.0 cannot read late winners. */
-    public static JudgedRuling load(Archive archive, RulingHeader header, int protocolVersion) {
+    public static JudgedRuling load(Archive archive, RulingHeader header) {
         List<StoredJudgement> judgements = archive.listJudgements(
                 header.summary().roomId(), header.summary().question());
         QuestionOutcome outcome = archive.readOutcome(header, judgements);
         LateWinners late = new LateWinners(archive, header, judgements, outcome);
-        return new JudgedRuling(
-                header,
-                judgements,
-                outcome,
-                protocolVersion < NodeProtocol.VERSION_3 ? late.listUnresolved() : late.listAllUnresolved());
+        return new JudgedRuling(header, judgements, outcome, late.listAllUnresolved());
     }
 
     public static JudgedRuling read(BinaryReader reader) {

@@ -27,14 +27,12 @@ final class ListQueries {
     private final Archive archive;
     private final boolean restored;
     private final ToLongFunction<String> questionAges;
-    private final int protocolVersion;
 
-    ListQueries(ShardState state, boolean restored, ToLongFunction<String> questionAges, int protocolVersion) {
+    ListQueries(ShardState state, boolean restored, ToLongFunction<String> questionAges) {
         this.state = state;
         this.restored = restored;
         this.archive = state.getArchive();
         this.questionAges = questionAges;
-        this.protocolVersion = protocolVersion;
     }
 
     QueryStep listRooms(HostRequest.ListRooms request) {
@@ -119,7 +117,7 @@ final class ListQueries {
                 number,
                 archive.findQuestionBody(header),
                 null,
-                JudgedRuling.load(archive, header, protocolVersion),
+                JudgedRuling.load(archive, header),
                 mayLackJudgements(roomId));
     }
 

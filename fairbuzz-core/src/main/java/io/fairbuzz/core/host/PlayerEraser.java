@@ -143,12 +143,10 @@ final class PlayerEraser {
         }
         // A late answer that has arrived is proposed by an earlier callback, and so precedes the first step.
         evictMember.accept(request.roomId(), request.playerId());
-        // Only this step is fenced, so a stale pass restarts now. Release 0.3.0 cannot restart one: its caller must
-        // retry.
+        // Only this step is fenced, so a stale pass restarts now.
         boolean isStale = erasures.findErasure(request.roomId(), request.playerId()) != null
                 && !currentErasures.contains(request);
-        boolean needsRetry = isStale && primary.getProtocolVersion() < NodeProtocol.VERSION_4;
-        if (isStale && !needsRetry) {
+        if (isStale) {
             primary.commitRecord(new LogRecord.RestartPlayerErasure(request.roomId(), request.playerId()), _ -> {});
         }
         LogRecord start = new LogRecord.StartPlayerErasure(request.roomId(), request.playerId());
@@ -158,7 +156,7 @@ final class PlayerEraser {
             if (startsPass) {
                 currentErasures.add(request);
             }
-            enqueueErasure(request, List.of(needsRetry && !startsPass ? _ -> reply.accept(UNFINISHED) : reply));
+            enqueueErasure(request, List.of(reply));
         });
     }
 

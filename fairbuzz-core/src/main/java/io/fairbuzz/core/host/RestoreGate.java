@@ -1,7 +1,9 @@
 package io.fairbuzz.core.host;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.archive.RestoreProgress;
-import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.host.RequestDescriptor.RestoreRule;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import org.jspecify.annotations.Nullable;
@@ -20,46 +22,27 @@ public final class RestoreGate {
             // The node that forwarded the request has a newer cluster map.
             return HostReply.Reason.UNAVAILABLE;
         }
-        boolean isImport = request instanceof HostRequest.ImportPage;
-        if ((protocolVersion < NodeProtocol.VERSION_3 && isImport) || request instanceof HostRequest.MigrateRoster) {
-            return HostReply.Reason.UNAVAILABLE;
+        RequestDescriptor descriptor = RequestDescriptor.of(request);
+        RestoreRule rule = descriptor.restoreRule();
+        if (rule == RestoreRule.Fixed.IMPORT) {
+            return restored ? null : HostReply.Reason.READ_ONLY;
         }
-        if (!restored) {
-            return isImport ? HostReply.Reason.READ_ONLY : null;
-        }
-        if (isImport
-                || request instanceof HostRequest.GetRestoreState
-                || request instanceof HostRequest.AppendEmptyEntry) {
+        if (!restored || rule == RestoreRule.Fixed.ALWAYS) {
             return null;
-        }
-        boolean isQuery = !HostQueries.needsPrimary(request);
-        if (protocolVersion < NodeProtocol.VERSION_3) {
-            return isQuery || request instanceof HostRequest.DeleteRoom ? null : HostReply.Reason.READ_ONLY;
         }
         return switch (state.getArchive().getRestore().readProgress().phase()) {
             case EMPTY, IMPORTING -> HostReply.Reason.RESTORE_INCOMPLETE;
-            case UNRECORDED -> isQuery ? null : HostReply.Reason.RESTORE_INCOMPLETE;
-            case FINISHED -> isQuery ? null : findCommandRefusal(state, request);
+            case UNRECORDED -> descriptor.needsPrimary() ? HostReply.Reason.RESTORE_INCOMPLETE : null;
+            case FINISHED ->
+                rule instanceof RestoreRule.IfInBackup(int question)
+                        ? requireInBackup(state, requireNonNull(descriptor.roomId()), question)
+                        : rule == RestoreRule.Fixed.NEVER ? HostReply.Reason.READ_ONLY : null;
         };
     }
 
     /** A restored shard has unused feed positions only once its restore has finished. */
     public static boolean canAppendToFeed(ShardState state, boolean restored) {
         return !restored || state.getArchive().getRestore().readProgress().phase() == RestoreProgress.Phase.FINISHED;
-    }
-
-    private static HostReply.@Nullable Reason findCommandRefusal(ShardState state, HostRequest request) {
-        return switch (request) {
-            case HostRequest.CloseRoom _,
-                    HostRequest.DeleteRoom _,
-                    HostRequest.GetMedia _,
-                    HostRequest.ErasePlayer _,
-                    HostRequest.MergeRoster _ -> null;
-            case HostRequest.Judge judge -> requireInBackup(state, judge.roomId(), judge.question());
-            // The retry of a creation, which has no effect.
-            case HostRequest.CreateRoom create -> requireInBackup(state, create.roomId(), 0);
-            default -> HostReply.Reason.READ_ONLY;
-        };
     }
 
     private static HostReply.@Nullable Reason requireInBackup(ShardState state, String roomId, int question) {

@@ -8,7 +8,6 @@ import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.RoomExpiry;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.Judgements;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Room;
@@ -89,6 +88,16 @@ public final class RoomCommands {
                         effective ->
                                 reply.accept(effective ? countTokens(reserve) : explainRejection(reserve.roomId())));
             case HostRequest.Judge judge -> judgeQuestion(judge, reply);
+            case HostRequest.CloseQuestion close ->
+                withQuestion(
+                        close.roomId(), close.question(), reply, room -> closeQuestion(room, close.question(), reply));
+            case HostRequest.ListAwaitedPlayers list ->
+                withQuestion(
+                        list.roomId(),
+                        list.question(),
+                        reply,
+                        room -> reply.accept(
+                                new HostReply.Awaited(primary.listAwaitedPlayers(room.getId(), list.question()))));
             case HostRequest.SetBan ban -> setBan(ban, writeId, reply);
             case HostRequest.RemovePlayer remove -> removePlayer(remove, writeId, reply);
             case HostRequest.ErasePlayer erase -> playerEraser.submitRequest(erase, writeId, reply);
@@ -129,9 +138,7 @@ public final class RoomCommands {
                 return;
             }
             playerEraser.resumeErasures();
-            if (primary.getProtocolVersion() >= NodeProtocol.VERSION_4
-                    && canAppendToFeed()
-                    && !archive.getRooms().listExpiries(1).isEmpty()) {
+            if (canAppendToFeed() && !archive.getRooms().listExpiries(1).isEmpty()) {
                 // Ticks that accumulate during a stall would be applied at once, and shorten the period after a close.
                 nextRetentionTickAt = Long.MAX_VALUE;
                 primary.commitRecord(new LogRecord.AdvanceRetentionClock(), _ -> {
@@ -266,10 +273,7 @@ public final class RoomCommands {
     /** A welcome awaits the commit of all earlier records, so exactly the later joins know of this eviction. */
     private void evictMember(String roomId, String playerId, boolean banned) {
         primary.removePlayer(roomId, playerId, banned);
-        LogRecord mark = new LogRecord.MarkEviction(roomId, playerId, banned);
-        if (primary.getProtocolVersion() >= mark.getProtocolVersion()) {
-            commitRoomRecord(roomId, mark, _ -> {});
-        }
+        commitRoomRecord(roomId, new LogRecord.MarkEviction(roomId, playerId, banned), _ -> {});
     }
 
     private void releaseSeatIfBanned(String roomId, String playerId) {
@@ -320,6 +324,35 @@ public final class RoomCommands {
                 : new HostReply.Media(archive.getRooms().readMedia(roomId), primary.getMediaProgress(roomId));
     }
 
+    /** Runs {@code action} once a commit has confirmed that {@code question} was opened, and otherwise replies with the reason. */
+    private void withQuestion(String roomId, int question, Consumer<HostReply> reply, Consumer<Room> action) {
+        primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> {
+            Room room = state.findRoom(roomId);
+            if (room == null) {
+                reply.accept(explainRejection(roomId));
+            } else if (question > room.getLastQuestion()) {
+                reply.accept(explainMissingQuestion(room));
+            } else {
+                action.accept(room);
+            }
+        });
+    }
+
+    private void closeQuestion(Room room, int question, Consumer<HostReply> reply) {
+        primary.closeOpenQuestion(room.getId(), question);
+        primary.runAfterCommit(() -> reply.accept(
+                state.findOpenQuestion(room.getId(), question) == null
+                        ? DONE
+                        : new HostReply.Failure(HostReply.Reason.UNAVAILABLE)));
+    }
+
+    private HostReply explainMissingQuestion(Room room) {
+        return new HostReply.Failure(
+                state.mayLackRecords(room.getId())
+                        ? HostReply.Reason.DATA_MAY_BE_LOST
+                        : HostReply.Reason.QUESTION_NOT_FOUND);
+    }
+
     private HostReply finishJudgement(HostRequest.Judge request, boolean effective) {
         if (effective) {
             playerEraser.invalidateProgress(request.roomId());
@@ -348,10 +381,7 @@ public final class RoomCommands {
     private HostReply explainRejectedJudgement(Room room, HostRequest.Judge request) {
         String playerId = request.playerId();
         if (playerId == null || request.question() > room.getLastQuestion()) {
-            return new HostReply.Failure(
-                    state.mayLackRecords(room.getId())
-                            ? HostReply.Reason.DATA_MAY_BE_LOST
-                            : HostReply.Reason.QUESTION_NOT_FOUND);
+            return explainMissingQuestion(room);
         }
         return new HostReply.Failure(
                 Judgements.isParticipant(archive, room, request.question(), playerId)

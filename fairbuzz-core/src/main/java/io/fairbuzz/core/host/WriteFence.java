@@ -1,5 +1,6 @@
 package io.fairbuzz.core.host;
 
+import io.fairbuzz.core.host.RequestDescriptor.Access;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -10,9 +11,6 @@ import java.util.SequencedMap;
  */
 public final class WriteFence {
     static final int MAX_TARGET_COUNT = 16_384;
-
-    /** An {@code exclusive} write conflicts with every other to its target. Shared writes commute with each other. */
-    private record Access(String target, boolean exclusive) {}
 
     private static final class WriteTable {
         /** By target, the {@link #writeCount} after its last write; oldest first. */
@@ -64,7 +62,7 @@ public final class WriteFence {
         return admitAccesses(
                 token,
                 commands.stream()
-                        .flatMap(command -> listAccesses(command).stream())
+                        .flatMap(command -> RequestDescriptor.of(command).accesses().get().stream())
                         .toList());
     }
 
@@ -83,33 +81,5 @@ public final class WriteFence {
                 && token.writeCount() <= writeCount
                 && token.writeCount() >= exclusiveWrites.getLastWrite(access.target())
                 && (!access.exclusive() || token.writeCount() >= sharedWrites.getLastWrite(access.target()));
-    }
-
-    private static List<Access> listAccesses(HostRequest command) {
-        return switch (command) {
-            case HostRequest.SetBan ban -> List.of(createPlayerAccess(ban.roomId(), ban.playerId(), true));
-            case HostRequest.RemovePlayer remove ->
-                List.of(createPlayerAccess(remove.roomId(), remove.playerId(), true));
-            case HostRequest.ErasePlayer erase -> List.of(createPlayerAccess(erase.roomId(), erase.playerId(), true));
-            case HostRequest.ReserveTokens reserve ->
-                reserve.invitedPlayerIds().stream()
-                        .map(playerId -> createPlayerAccess(reserve.roomId(), playerId, false))
-                        .toList();
-            case HostRequest.CloseRoom close -> List.of(new Access(close.roomId(), true));
-            case HostRequest.DeleteRoom delete -> List.of(new Access(delete.roomId(), true));
-            case HostRequest.OpenQuestion open ->
-                List.of(new Access(open.roomId(), false), new Access(open.roomId() + "#" + open.question(), true));
-            case HostRequest.Judge judge ->
-                List.of(new Access(judge.roomId() + "#" + judge.question() + "/" + judge.playerId(), true));
-            case HostRequest.AnnounceMedia media ->
-                media.roomIds().stream()
-                        .map(roomId -> new Access(roomId + "#media", true))
-                        .toList();
-            default -> List.of();
-        };
-    }
-
-    private static Access createPlayerAccess(String roomId, String playerId, boolean exclusive) {
-        return new Access(roomId + "/" + playerId, exclusive);
     }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface LogRecord extends Encodable {
     /** Returns the protocol version that a replica needs for this record. A record of a later version must override it. */
     default int getProtocolVersion() {
-        return NodeProtocol.VERSION_2;
+        return NodeProtocol.VERSION_4;
     }
 
     /** Returns the record inside an {@link IdentifiedWrite}, and otherwise this one. */
@@ -58,11 +58,6 @@ public sealed interface LogRecord extends Encodable {
     /** Sets {@link Seat#sessionEnded}. */
     record MarkSessionEnd(String roomId, String playerId, boolean ended) implements LogRecord {
         @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
-        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(86).writeString(roomId).writeString(playerId).writeBoolean(ended);
         }
@@ -70,11 +65,6 @@ public sealed interface LogRecord extends Encodable {
 
     /** Sets {@link ShardState#haveClientsDeparted}. */
     record MarkDeparture(boolean departed) implements LogRecord {
-        @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(87).writeBoolean(departed);
@@ -223,11 +213,6 @@ public sealed interface LogRecord extends Encodable {
     /** The open question has spent {@code servedMicros} under running primaries. No snapshot holds this lower bound. */
     record MarkServedTime(String roomId, int question, long servedMicros) implements LogRecord {
         @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_3;
-        }
-
-        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(14).writeString(roomId).writeNumber(question).writeNumber(servedMicros);
         }
@@ -239,11 +224,6 @@ public sealed interface LogRecord extends Encodable {
      */
     record MarkFirstPrompt(
             String roomId, int question, @Nullable String playerId, long delayMicros) implements LogRecord {
-        @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(120)
@@ -299,11 +279,6 @@ public sealed interface LogRecord extends Encodable {
     /** The primary has closed the member's connections. Lets a later primary close those that a gateway still replays. */
     record MarkEviction(String roomId, String playerId, boolean banned) implements LogRecord {
         @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
-        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(64).writeString(roomId).writeString(playerId).writeBoolean(banned);
         }
@@ -353,11 +328,6 @@ public sealed interface LogRecord extends Encodable {
      */
     record ExpireRoom(RoomExpiry expiry) implements LogRecord {
         @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
-        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(30).writeValue(expiry);
         }
@@ -374,11 +344,6 @@ public sealed interface LogRecord extends Encodable {
     /** Has no effect unless {@code page} is the next one of an unfinished restore. */
     record ImportPage(RestorePage page) implements LogRecord {
         @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_3;
-        }
-
-        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(50).writeValue(page);
         }
@@ -386,11 +351,6 @@ public sealed interface LogRecord extends Encodable {
 
     /** A step of the {@link io.fairbuzz.core.archive.RosterMerge}. */
     record MergeRoster(RosterPage page) implements LogRecord {
-        @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(80).writeValue(page);
@@ -400,11 +360,6 @@ public sealed interface LogRecord extends Encodable {
     /** A page of the {@link io.fairbuzz.core.archive.RosterMigration}. Only the logs of release 0.3.0 hold this record. */
     record MigrateRoster(List<StoredValue> page) implements LogRecord {
         @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_3;
-        }
-
-        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(51).writeList(page);
         }
@@ -413,11 +368,6 @@ public sealed interface LogRecord extends Encodable {
     /** Erases the roster entry and stores a {@link io.fairbuzz.core.archive.PlayerErasure}. The release of the seat precedes it. */
     record StartPlayerErasure(String roomId, String playerId) implements LogRecord {
         @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_3;
-        }
-
-        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(60).writeString(roomId).writeString(playerId);
         }
@@ -425,11 +375,6 @@ public sealed interface LogRecord extends Encodable {
 
     /** Moves an unfinished erasure back to the first question. */
     record RestartPlayerErasure(String roomId, String playerId) implements LogRecord {
-        @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(62).writeString(roomId).writeString(playerId);
@@ -449,11 +394,7 @@ public sealed interface LogRecord extends Encodable {
 
         @Override
         public int getProtocolVersion() {
-            if (keepsLateReactions) {
-                return NodeProtocol.VERSION_5;
-            }
-
-            return keepsReactionTimes ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_3;
+            return keepsLateReactions ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
         }
 
         @Override
@@ -466,11 +407,6 @@ public sealed interface LogRecord extends Encodable {
 
     /** Replaces the room's announced media. Requires a room that is not closed. */
     record AnnounceMedia(String roomId, List<String> urls) implements LogRecord {
-        @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_3;
-        }
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(70).writeString(roomId).writeStrings(urls);
@@ -486,7 +422,7 @@ public sealed interface LogRecord extends Encodable {
 
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
+            return record.getProtocolVersion();
         }
 
         @Override
@@ -497,11 +433,6 @@ public sealed interface LogRecord extends Encodable {
 
     /** Stores {@code reason} as the outcome of {@code writeId}, unless that has one. */
     record RefuseWrite(String writeId, String reason) implements LogRecord {
-        @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(72).writeHex(writeId).writeString(reason);
@@ -514,11 +445,6 @@ public sealed interface LogRecord extends Encodable {
      * false in a restored shard that has no feed gap yet. {@code feedOffset} widens the gap.
      */
     record MarkHistoryLoss(long epoch, boolean addsFeedGap, long feedOffset) implements LogRecord {
-        @Override
-        public int getProtocolVersion() {
-            return NodeProtocol.VERSION_4;
-        }
-
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(feedOffset == 0 ? 110 : 111).writeNumber(epoch).writeBoolean(addsFeedGap);

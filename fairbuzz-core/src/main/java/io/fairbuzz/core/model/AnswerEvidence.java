@@ -3,7 +3,6 @@ package io.fairbuzz.core.model;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
-import io.fairbuzz.core.codec.NodeProtocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -80,14 +79,6 @@ public record AnswerEvidence(
                 promptStalled,
                 disqualified,
                 false);
-    }
-
-    /** Returns the protocol version that a reader of this evidence needs. */
-    public int getProtocolVersion() {
-        if (collectsSuccessors) {
-            return NodeProtocol.VERSION_4;
-        }
-        return hasPromptDelay() ? NodeProtocol.VERSION_3 : NodeProtocol.VERSION_2;
     }
 
     public boolean hasPromptDelay() {

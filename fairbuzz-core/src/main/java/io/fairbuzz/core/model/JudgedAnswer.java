@@ -22,7 +22,7 @@ public record JudgedAnswer(
 
     /** Returns the protocol version that a reader of this answer needs. */
     public int getProtocolVersion() {
-        return mayFollowReveal ? NodeProtocol.VERSION_5 : evidence.getProtocolVersion();
+        return mayFollowReveal ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
     }
 
     /** Returns the verdict for a later answer of the player whom this one binds. */

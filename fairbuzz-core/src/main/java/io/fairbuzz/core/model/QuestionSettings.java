@@ -134,11 +134,7 @@ public record QuestionSettings(
 
     /** Returns the protocol version that a reader of these settings needs. */
     public int getProtocolVersion() {
-        if (withholding != null) {
-            return NodeProtocol.VERSION_5;
-        }
-
-        return allowedPlayers == null ? NodeProtocol.VERSION_2 : NodeProtocol.VERSION_3;
+        return withholding == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
     }
 
     /** Returns about the most heap that a replica needs for these settings, as if each list element had its maximum size. */

@@ -143,8 +143,6 @@ class StoreDigestTest {
         assertThat(primary.getArchive().findResult(header, "p1").judged().evidence())
                 .isEqualTo(evidence);
         assertThat(listChecksums(0)).isEqualTo(listChecksums(1));
-        assertThat(StoreDigest.compute(stores.getFirst(), new byte[0]).hasFormat1Results())
-                .isTrue();
         // Expected to fail: the log that held the follower's flag is truncated.
         assertThatThrownBy(
                         () -> assertThat(follower.getArchive()

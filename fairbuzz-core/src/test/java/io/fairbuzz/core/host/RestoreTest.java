@@ -182,7 +182,7 @@ class RestoreTest {
     }
 
     private Reason findRefusal(HostRequest request) {
-        return RestoreGate.findRefusal(restored, true, request, NodeProtocol.VERSION_3);
+        return RestoreGate.findRefusal(restored, true, request, NodeProtocol.VERSION_4);
     }
 
     private boolean mayLackJudgements(String roomId) {

@@ -223,17 +223,17 @@ class RoomCommandsTest implements PrimaryControl {
     }
 
     @Test
-    void listsCreationTimeOnlyFromProtocolVersion3() {
+    void listsTheFirstCreationTimeIfTheRecordHasOne() {
         RoomMetadata metadata = new RoomMetadata("name", 60);
-        sendRequest(new HostRequest.CreateRoom("a", SETTINGS, metadata.withCreationTime(1_800_000_000_000L, 2)));
-        sendRequest(new HostRequest.CreateRoom("b", SETTINGS, metadata.withCreationTime(1_800_000_000_000L, 3)));
-        sendRequest(new HostRequest.CreateRoom("b", SETTINGS, metadata.withCreationTime(1_900_000_000_000L, 3)));
+        sendRequest(new HostRequest.CreateRoom("a", SETTINGS, metadata));
+        sendRequest(new HostRequest.CreateRoom("b", SETTINGS, metadata.withCreationTime(1_800_000_000_000L)));
+        sendRequest(new HostRequest.CreateRoom("b", SETTINGS, metadata.withCreationTime(1_900_000_000_000L)));
         restartReplica();
 
         assertThat(((HostReply.RoomList) sendRequest(new HostRequest.ListRooms("", 10))).rooms())
                 .map(ListedRoom::createdAtEpochMillis)
                 .containsExactly(0L, 1_800_000_000_000L);
-        assertThat(metadata.withCreationTime(1, 2).encode())
+        assertThat(metadata.encode())
                 .as("the encoding of release 0.2.0")
                 .isEqualTo(
                         new BinaryWriter().writeString("name").writeNumber(60).toByteArray());
@@ -436,7 +436,7 @@ class RoomCommandsTest implements PrimaryControl {
     private HostReply sendRequest(HostRequest request) {
         HostRequest decoded = HostRequest.read(new BinaryReader(request.encode()));
         List<HostReply> replies = new ArrayList<>();
-        if (HostQueries.needsPrimary(decoded)) {
+        if (RequestDescriptor.of(decoded).needsPrimary()) {
             commands.submitRequest(decoded, replies::add);
             runCommits();
         } else {

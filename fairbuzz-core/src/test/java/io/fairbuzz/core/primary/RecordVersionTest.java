@@ -21,7 +21,7 @@ class RecordVersionTest extends StubReplicaEnvironment {
 
         clusterVersion = record.getProtocolVersion() - 1;
         assertThatThrownBy(() -> pipeline.proposeRecord(record))
-                .hasMessageContaining("RemovePlayer needs protocolVersion=2");
+                .hasMessageContaining("RemovePlayer needs protocolVersion=4");
         clusterVersion++;
         pipeline.proposeRecord(record);
         pipeline.expediteCommit();
@@ -35,8 +35,8 @@ class RecordVersionTest extends StubReplicaEnvironment {
         assertThat(LogRecord.class.getPermittedSubclasses())
                 .filteredOn(type -> Stream.of(type.getDeclaredMethods())
                         .noneMatch(method -> method.getName().equals("getProtocolVersion")))
-                .as("the record types that are unchanged since release 0.2.0")
-                .hasSize(18);
+                .as("the record types that are unchanged since release 0.4.0")
+                .hasSize(32);
     }
 
     @Override

@@ -49,9 +49,8 @@ record RuledQuestion(
     /** Returns whether {@code winner} beats {@code rivals} even if a second token showed them the room's first prompt. */
     boolean isProvenWin(RoundRecord winner, List<Contender> rivals) {
         // The clocks of several workers differ by an unknown offset.
-        long sinceFirstPromptMicros = room.merged || record.precedesUpgrade
-                ? 0
-                : winner.inputAt - findFirstPromptTime(room, record.round, winner.inputAt);
+        long sinceFirstPromptMicros =
+                room.merged ? 0 : winner.inputAt - findFirstPromptTime(room, record.round, winner.inputAt);
         long deficitMicros = Math.max(winner.trueReactionUs, sinceFirstPromptMicros) - findRivalReactionMicros(rivals);
         return deficitMicros <= MAX_VERIFIED_DEFICIT_MICROS && !reportsWallTimeLimit();
     }

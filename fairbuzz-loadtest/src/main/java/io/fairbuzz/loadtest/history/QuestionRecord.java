@@ -31,9 +31,6 @@ public final class QuestionRecord {
     /** Whether the host waits for the ruling with a long poll. */
     public boolean polled;
 
-    /** Whether a node may still have written the records of 0.2.0, which verify a winner against their own prompt. */
-    public boolean precedesUpgrade;
-
     /** The generator's scheduling delay. */
     public volatile long sendLagUs;
 

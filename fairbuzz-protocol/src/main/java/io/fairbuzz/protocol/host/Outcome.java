@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The response of {@code GET .../questions/{question}/outcome}: a ruling with its judgements applied.
  *
+ * @param missingCount the players whom the ruling stopped awaiting; null if it precedes the upgrade to release 0.5.0
  * @param lateWinners the late answers that beat {@code winner}
  * @param judgementsMayBeMissing whether the room was open in a restored backup, after which it may have had further judgements
  */
@@ -17,6 +18,7 @@ public record Outcome(
         int question,
         String digest,
         String closeReason,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer missingCount,
         int rankedCount,
         boolean voided,
         @Nullable String winner,
@@ -28,4 +30,36 @@ public record Outcome(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<LateAnswer> lateWinners,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing) {}
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing) {
+    /** Creates an outcome without {@code missingCount}. */
+    public Outcome(
+            String roomId,
+            int question,
+            String digest,
+            String closeReason,
+            int rankedCount,
+            boolean voided,
+            @Nullable String winner,
+            List<String> winnerFlags,
+            boolean winnerVerified,
+            @Nullable RankingEntry winnerEntry,
+            List<Judgement> judgements,
+            List<LateAnswer> lateWinners,
+            boolean judgementsMayBeMissing) {
+        this(
+                roomId,
+                question,
+                digest,
+                closeReason,
+                null,
+                rankedCount,
+                voided,
+                winner,
+                winnerFlags,
+                winnerVerified,
+                winnerEntry,
+                judgements,
+                lateWinners,
+                judgementsMayBeMissing);
+    }
+}

@@ -49,6 +49,9 @@ final class AnswerReports {
                     .put("deadline_us", getKnownDuration(close.deadlineMicros()))
                     .put("silent_count", close.silentCount())
                     .put("failover", close.failover());
+            if (close.hasMissingCount()) {
+                evidence.withObjectProperty("close").put("missing_count", close.missingCount());
+            }
             if (close.hasCollectionLimit()) {
                 evidence.withObjectProperty("close").put("collection_limit_us", close.collectionLimitMicros());
             }

@@ -4,7 +4,6 @@ import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.MalformedDataException;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.protocol.cluster.BackupCheckpoint;
@@ -26,7 +25,7 @@ final class BackupRoutes {
     private static final String SHARD_PATH = "/v1/cluster/shards/{shard}";
     private static final Pattern HEX_KEY = Pattern.compile("([0-9a-f]{2}){0,256}");
     private static final Pattern BACKUP_ID = Pattern.compile("[0-9a-f]{1,64}");
-    private static final String COMMAND_ADVICE = "; use the `fairbuzz` command of release 0.3.0 or later";
+    private static final String COMMAND_ADVICE = "; use the `fairbuzz` command of this release";
 
     private final ShardCalls shards;
     private final RestoredShards restoredShards;
@@ -51,7 +50,6 @@ final class BackupRoutes {
     }
 
     private CompletableFuture<FullHttpResponse> createCheckpoint(ApiRequest request) {
-        requireUpgradedCluster();
         int shard = parseShard(request);
         return shards.callShard(shard, new HostRequest.CreateCheckpoint())
                 // Nobody can read the checkpoint without its ID.
@@ -68,18 +66,17 @@ final class BackupRoutes {
             throw ApiException.createFieldError("after", "the last key of the previous page, in hex", afterKey);
         }
         long checkpointId = request.getQueryInteger("checkpoint_id", -1, 0, HostReply.CheckpointCreated.MAX_ID);
-        if (checkpointId < 0 && cluster.getProtocolVersion() >= NodeProtocol.VERSION_3) {
+        if (checkpointId < 0) {
             throw new ApiException(ErrorCode.INVALID_FIELD, "checkpoint_id is required" + COMMAND_ADVICE);
         }
-        CompletableFuture<HostReply> page = checkpointId < 0
-                ? shards.callShard(parseShard(request), new HostRequest.ExportValues(afterKey))
-                : readCheckpoint(parseShard(request), new HostRequest.ExportCheckpoint(checkpointId, afterKey));
+        CompletableFuture<HostReply> page =
+                readCheckpoint(parseShard(request), new HostRequest.ExportCheckpoint(checkpointId, afterKey));
         return page.thenApply(reply -> {
             List<StoredValue> values = ((HostReply.Values) reply).values();
             return Responses.createResponse(
                     HttpResponseStatus.OK,
                     HttpHeaderValues.APPLICATION_OCTET_STREAM,
-                    (checkpointId < 0 ? new BackupPage(2, values) : new BackupPage(values)).encode());
+                    new BackupPage(cluster.getProtocolVersion(), values).encode());
         });
     }
 
@@ -96,7 +93,6 @@ final class BackupRoutes {
     }
 
     private CompletableFuture<FullHttpResponse> importPage(ApiRequest request) {
-        requireUpgradedCluster();
         int shard = parseShard(request);
         String backupId = request.findQueryParameter("backup_id");
         int index = (int) request.getQueryInteger("index", 0, 0, Integer.MAX_VALUE - 1);
@@ -104,7 +100,13 @@ final class BackupRoutes {
         if (backupId == null || !BACKUP_ID.matcher(backupId).matches()) {
             throw new ApiException(ErrorCode.INVALID_FIELD, "backup_id must be 1 to 64 hex digits" + COMMAND_ADVICE);
         }
-        List<StoredValue> values = decodePage(request.body());
+        BackupPage page = decodePage(request.body());
+        if (page.formatVersion() > cluster.getProtocolVersion()) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "this backup needs protocol_version=" + page.formatVersion()
+                            + " on every member, but the cluster has protocol_version=" + cluster.getProtocolVersion());
+        }
         if (!cluster.isReadOnly(shard)) {
             throw new ApiException(ErrorCode.IMPORT_REFUSED, "shard=" + shard + " was not created with --for-backup");
         }
@@ -114,37 +116,34 @@ final class BackupRoutes {
                     "shard=" + shard + " holds another backup, or awaits it: --for-backup named the file with SHA-256 "
                             + expectedBackupId + ", but this file has " + backupId);
         }
-        return restoredShards.importPage(shard, backupId, index, isLast, values).thenApply(progress -> {
-            if (progress.phase() != RestoreProgress.Phase.EMPTY
-                    && !progress.backupId().equals(backupId)) {
-                throw new ApiException(
-                        ErrorCode.IMPORT_REFUSED,
-                        "shard=" + shard + " holds another backup; restore this one into a new cluster");
-            }
-            if (index >= progress.pageCount()) {
-                throw new ApiException(
-                        ErrorCode.IMPORT_REFUSED,
-                        "shard=" + shard + " has imported " + progress.pageCount()
-                                + " pages, and does not expect index=" + index);
-            }
-            return Responses.createJson(
-                    HttpResponseStatus.OK,
-                    new ImportProgress(progress.pageCount(), progress.phase() == RestoreProgress.Phase.FINISHED));
-        });
+        return restoredShards
+                .importPage(shard, backupId, index, isLast, page.values())
+                .thenApply(progress -> {
+                    if (progress.phase() != RestoreProgress.Phase.EMPTY
+                            && !progress.backupId().equals(backupId)) {
+                        throw new ApiException(
+                                ErrorCode.IMPORT_REFUSED,
+                                "shard=" + shard + " holds another backup; restore this one into a new cluster");
+                    }
+                    if (index >= progress.pageCount()) {
+                        throw new ApiException(
+                                ErrorCode.IMPORT_REFUSED,
+                                "shard=" + shard + " has imported " + progress.pageCount()
+                                        + " pages, and does not expect index=" + index);
+                    }
+                    return Responses.createJson(
+                            HttpResponseStatus.OK,
+                            new ImportProgress(
+                                    progress.pageCount(), progress.phase() == RestoreProgress.Phase.FINISHED));
+                });
     }
 
-    private static List<StoredValue> decodePage(byte[] body) {
+    private static BackupPage decodePage(byte[] body) {
         try {
-            return BackupPage.decode(body).values();
+            return BackupPage.decode(body);
         } catch (MalformedDataException exception) {
             throw new ApiException(
                     ErrorCode.INVALID_FIELD, "the body must be a backup page: " + exception.getMessage());
-        }
-    }
-
-    private void requireUpgradedCluster() {
-        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_3) {
-            throw new ApiException(ErrorCode.UNAVAILABLE, "this request requires release 0.3.0 or later on every node");
         }
     }
 

@@ -8,7 +8,6 @@ import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedEvent;
@@ -91,7 +90,8 @@ final class FeedRoutes {
                         page -> {
                             if (page instanceof HostReply.CursorNotInBackup(long resumePosition)) {
                                 throw new ApiException(ErrorCode.NOT_IN_BACKUP, describeLoss(shard, isLost))
-                                        .withResumeCursor(formatCursor(cursor.withPosition(resumePosition)));
+                                        .withResumeCursor(cursor.withPosition(resumePosition)
+                                                .formatCursor());
                             }
                             return createPageResponse(cursor, (HostReply.FeedPage) page, rulingsOnly);
                         },
@@ -131,13 +131,6 @@ final class FeedRoutes {
                 : "a restore or a recovery has lost the events of feed id=" + shard + " up to this cursor";
     }
 
-    /** An older node, which may get the next request, reads only a position. */
-    private String formatCursor(FeedCursor cursor) {
-        return cluster.getProtocolVersion() >= NodeProtocol.VERSION_4
-                ? cursor.formatCursor()
-                : Long.toString(cursor.position());
-    }
-
     /** Returns whether {@code shard} predates a restore, but is not in its backup. The first shard map has every restored shard. */
     private boolean isLostPartition(int shard) {
         return shard >= 0
@@ -164,7 +157,7 @@ final class FeedRoutes {
         for (ListedEvent event : page.events()) {
             next = next.advanceTo(event.position());
         }
-        String cursor = formatCursor(next.advanceTo(page.cursor()));
+        String cursor = next.advanceTo(page.cursor()).formatCursor();
         return Responses.createJson(
                 HttpResponseStatus.OK,
                 rulingsOnly

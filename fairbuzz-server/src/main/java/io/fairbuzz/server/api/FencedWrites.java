@@ -1,10 +1,8 @@
 package io.fairbuzz.server.api;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.host.FencingTokenResponse;
 import io.fairbuzz.protocol.host.HostLimits;
-import io.fairbuzz.server.cluster.ClusterView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Optional;
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * whatever the client does after abandoning the request. For one without {@code idempotency_key}, it generates a key,
  * which covers the node's own attempts.
  */
-record FencedWrites(ClusterView cluster, Supplier<CompletableFuture<FencingToken>> tokenSource) {
+record FencedWrites(Supplier<CompletableFuture<FencingToken>> tokenSource) {
     private static final String PARAMETER = "fencing_token";
     private static final String KEY_PARAMETER = "idempotency_key";
     private static final Pattern TOKEN_FORMAT = Pattern.compile("([0-9]{1,18})-([0-9]{1,18})");
@@ -31,15 +29,13 @@ record FencedWrites(ClusterView cluster, Supplier<CompletableFuture<FencingToken
 
     @FunctionalInterface
     interface Write<T> {
-        /** The result is empty if {@code token} is stale. A null {@code token} makes the write unconditional. */
-        CompletableFuture<Optional<T>> sendWrite(@Nullable FencingToken token, @Nullable String idempotencyKey);
+        /** The result is empty if {@code token} is stale. */
+        CompletableFuture<Optional<T>> sendWrite(FencingToken token, String idempotencyKey);
     }
 
     CompletableFuture<FullHttpResponse> serveToken() {
-        CompletableFuture<FencingTokenResponse> document = isSupported()
-                ? readToken().thenApply(FencingTokenResponse::new)
-                : CompletableFuture.completedFuture(new FencingTokenResponse(null));
-        return document.thenApply(body -> Responses.createJson(HttpResponseStatus.OK, body));
+        return readToken()
+                .thenApply(token -> Responses.createJson(HttpResponseStatus.OK, new FencingTokenResponse(token)));
     }
 
     /** Returns a value for the parameter {@code fencing_token}. */
@@ -60,7 +56,7 @@ record FencedWrites(ClusterView cluster, Supplier<CompletableFuture<FencingToken
     <T> CompletableFuture<T> submitWrite(ApiRequest request, Write<T> write) {
         FencingToken token = parseToken(request.findQueryParameter(PARAMETER));
         String key = selectKey(request.findQueryParameter(KEY_PARAMETER));
-        if (token == null && isSupported()) {
+        if (token == null) {
             return submitWithNewToken(
                     newToken -> write.sendWrite(newToken, key), Cancellation.getCurrent(), System.nanoTime());
         }
@@ -86,19 +82,11 @@ record FencedWrites(ClusterView cluster, Supplier<CompletableFuture<FencingToken
                         .orElseGet(() -> submitWithNewToken(write, cancellation, startNanos)));
     }
 
-    /** Returns null until every member can store a key. */
-    private @Nullable String selectKey(@Nullable String clientKey) {
+    private static String selectKey(@Nullable String clientKey) {
         if (clientKey != null && !HostLimits.isValidName(clientKey)) {
             throw ApiException.createFieldError(KEY_PARAMETER, RequestDecoder.NAME_REQUIREMENT, clientKey);
         }
-        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_4) {
-            return null;
-        }
         return clientKey == null ? UUID.randomUUID().toString() : clientKey;
-    }
-
-    private boolean isSupported() {
-        return cluster.getProtocolVersion() >= NodeProtocol.VERSION_3;
     }
 
     private static @Nullable FencingToken parseToken(@Nullable String text) {

@@ -92,6 +92,7 @@ public final class HostApi implements AutoCloseable {
                 new RoomRoutes(shards, restoredShards, cluster, placer, defaultRetentionSeconds, workers).getRoutes());
         routes.addAll(new PlayerRoutes(shards, cluster, placer, security, workers).getRoutes());
         routes.addAll(new JudgementRoutes(shards, workers).getRoutes());
+        routes.addAll(new WaitRoutes(shards, workers).getRoutes());
         routes.addAll(new CertificateRoutes(shards, security, workers).getRoutes());
         routes.addAll(new BulkOpeningRoutes(shards, workers).getRoutes());
         routes.addAll(new MediaRoutes(shards, workers).getRoutes());

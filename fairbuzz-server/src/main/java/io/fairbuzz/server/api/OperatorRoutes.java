@@ -51,7 +51,7 @@ final class OperatorRoutes {
         this.shardClient = shardClient;
         this.admin = admin;
         this.restoredShards = restoredShards;
-        this.drainWrites = new FencedWrites(cluster, admin::getFencingToken);
+        this.drainWrites = new FencedWrites(admin::getFencingToken);
         this.registry = registry;
         this.health = health;
         this.workers = workers;

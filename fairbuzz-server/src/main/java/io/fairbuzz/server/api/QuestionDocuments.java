@@ -77,12 +77,14 @@ final class QuestionDocuments {
         JudgedRuling ruling = requireNonNull(question.ruling());
         RulingSummary summary = ruling.header().summary();
         QuestionOutcome outcome = ruling.outcome();
+        CloseEvidence close = ruling.header().evidence();
         var winner = outcome.winner();
         return new Outcome(
                 summary.roomId(),
                 summary.question(),
                 summary.digest(),
-                Responses.getPublicName(ruling.header().evidence().reason()),
+                Responses.getPublicName(close.reason()),
+                close.hasMissingCount() ? close.missingCount() : null,
                 summary.rankedCount(),
                 outcome.voided(),
                 outcome.getWinnerId(),

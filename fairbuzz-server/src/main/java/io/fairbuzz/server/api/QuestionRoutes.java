@@ -93,9 +93,7 @@ final class QuestionRoutes {
         }
         HostReply.RulingPage page = (HostReply.RulingPage) reply;
         return Responses.createResponse(
-                HttpResponseStatus.OK,
-                HttpHeaderValues.APPLICATION_JSON,
-                RulingEncoder.encodePage(page.summary(), page.entries()));
+                HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, RulingEncoder.encodePage(page));
     }
 
     private CompletableFuture<FullHttpResponse> getAnswer(ApiRequest request) {

@@ -4,7 +4,6 @@ import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.StoredValue;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.HistoryOffsets;
@@ -100,9 +99,7 @@ final class RestoredShards {
     }
 
     private List<Integer> listShardIds() {
-        return cluster.getProtocolVersion() < NodeProtocol.VERSION_3
-                ? List.of()
-                : cluster.getShardIds().stream().takeWhile(cluster::isReadOnly).toList();
+        return cluster.getShardIds().stream().takeWhile(cluster::isReadOnly).toList();
     }
 
     /** Omits the shards that do not answer. */

@@ -1,7 +1,6 @@
 package io.fairbuzz.server.api;
 
 import io.fairbuzz.core.archive.RoomClaim;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
@@ -49,7 +48,7 @@ final class RoomClaims {
 
     private CompletableFuture<Optional<RoomClaim>> findSurvivingClaim(
             int firstShard, List<Integer> otherShards, String keyHash) {
-        return otherShards.isEmpty() || cluster.getProtocolVersion() < NodeProtocol.VERSION_4
+        return otherShards.isEmpty()
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : mayLackRecords(firstShard)
                         .thenCompose(mayLackRecords ->

@@ -75,8 +75,7 @@ final class RoomRoutes {
     private CompletableFuture<FullHttpResponse> createRoom(ApiRequest request) {
         RequestDecoder.NewRoom room = RequestDecoder.decodeRoom(request.body(), defaultRetentionSeconds);
         String key = room.idempotencyKey();
-        RoomMetadata metadata =
-                room.metadata().withCreationTime(System.currentTimeMillis(), cluster.getProtocolVersion());
+        RoomMetadata metadata = room.metadata().withCreationTime(System.currentTimeMillis());
         RoomCreator creator = new RoomCreator(shards, placer, room.settings(), metadata);
         return placer.createRoomId(room.expectedPlayerCount())
                 .thenCompose(newId -> key == null

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RulingSummary;
 import java.io.ByteArrayOutputStream;
@@ -28,7 +30,9 @@ final class RulingEncoder {
 
     private RulingEncoder() {}
 
-    static byte[] encodePage(RulingSummary summary, List<RankingEntry> entries) {
+    static byte[] encodePage(HostReply.RulingPage page) {
+        RulingSummary summary = page.summary();
+        List<RankingEntry> entries = page.entries();
         ByteArrayOutputStream output = new ByteArrayOutputStream(TYPICAL_ENTRY_BYTES * (entries.size() + 2));
         try (JsonGenerator json = FACTORY.createGenerator(output)) {
             json.writeStartObject();
@@ -41,6 +45,9 @@ final class RulingEncoder {
             if (summary.closeReason() != null) {
                 json.writeBooleanField("winner_verified", summary.winnerVerified());
                 json.writeStringField("close_reason", Responses.getPublicName(summary.closeReason()));
+            }
+            if (page.missingCount() != CloseEvidence.UNKNOWN_COUNT) {
+                json.writeNumberField("missing_count", page.missingCount());
             }
             json.writeArrayFieldStart("ranking");
             for (RankingEntry entry : entries) {

@@ -2,8 +2,10 @@ package io.fairbuzz.server.api;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.RequestDescriptor;
 import io.fairbuzz.server.memory.PageBudget;
 import io.fairbuzz.server.shard.ShardClient;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -23,11 +25,6 @@ final class SchedulingShardClient implements ShardClient {
 
     /** The approximate garbage of reading and encoding one entry. */
     private static final long ALLOCATION_PER_ITEM = 1_024;
-
-    /** An answer with its evidence or a token costs about as much as this many ranking entries. */
-    private static final int LARGE_ITEM_WEIGHT = 4;
-
-    private static final int BACKUP_PAGE_WEIGHT = 1_024;
 
     private static final int MAX_RUNNING_SHORT_READ_COUNT = 16;
 
@@ -60,28 +57,26 @@ final class SchedulingShardClient implements ShardClient {
     public CompletableFuture<HostReply> sendRequest(int shard, HostRequest request) {
         Cancellation cancellation = Cancellation.getCurrent();
         Supplier<CompletableFuture<HostReply>> send = () -> client.sendRequest(shard, request);
-        return switch (request.unwrapCommand()) {
-            case HostRequest.GetRuling read ->
-                readRuling(shard, read, page -> client.sendRequest(shard, page), cancellation);
-            case HostRequest.GetFeed read -> readFeed(shard, read, cancellation);
-            case HostRequest.ListAnswers list ->
-                scheduleRead(shard, list.roomId(), list.limit() * LARGE_ITEM_WEIGHT, send, cancellation);
-            case HostRequest.ListQuestions list -> readQuestions(shard, list.roomId(), send, cancellation);
-            case HostRequest.GetQuestion read -> readQuestions(shard, read.roomId(), send, cancellation);
-            case HostRequest.ListPlayers list -> scheduleRead(shard, list.roomId(), list.limit(), send, cancellation);
-            case HostRequest.ListRooms list ->
-                scheduleRead(shard, Integer.toString(shard), list.limit(), send, cancellation);
-            case HostRequest.ExportValues _, HostRequest.ExportCheckpoint _ ->
-                scheduleRead(shard, Integer.toString(shard), BACKUP_PAGE_WEIGHT, send, cancellation);
+        RequestDescriptor descriptor = RequestDescriptor.of(request);
+        String key = Objects.requireNonNullElseGet(descriptor.roomId(), () -> Integer.toString(shard));
+        int itemCount = descriptor.itemCount();
+        return switch (descriptor.cost()) {
+            case SMALL, UPLOAD -> send.get();
+            case PAGE ->
+                request instanceof HostRequest.GetRuling read
+                        ? readRuling(shard, read, page -> client.sendRequest(shard, page), cancellation)
+                        : readFeed(shard, (HostRequest.GetFeed) request, cancellation);
+            case LIST -> scheduleRead(shard, key, itemCount, send, cancellation);
+            case BODIES -> readQuestions(shard, key, send, cancellation);
             // The bulk work is the signing, which follows the reply.
-            case HostRequest.ReserveTokens tokens
-            when tokens.tokenCount() > MAX_SMALL_ITEM_COUNT ->
-                send.get()
-                        .thenCompose(reply -> scheduler.submitOperation(
-                                tokens.roomId(),
-                                ALLOCATION_PER_ITEM * LARGE_ITEM_WEIGHT * tokens.tokenCount(),
-                                () -> CompletableFuture.completedFuture(reply)));
-            default -> send.get();
+            case TOKENS ->
+                itemCount <= MAX_SMALL_ITEM_COUNT * RequestDescriptor.LARGE_ITEM_WEIGHT
+                        ? send.get()
+                        : send.get()
+                                .thenCompose(reply -> scheduler.submitOperation(
+                                        key,
+                                        ALLOCATION_PER_ITEM * itemCount,
+                                        () -> CompletableFuture.completedFuture(reply)));
         };
     }
 

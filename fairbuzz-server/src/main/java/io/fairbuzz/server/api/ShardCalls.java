@@ -54,12 +54,10 @@ final class ShardCalls {
                         createFencedWrites(request -> callRoom(roomId, request)).serveToken());
     }
 
-    /** {@code roomIds} must share a shard. The group has no token if that shard does not exist, or during an upgrade. */
+    /** {@code roomIds} must share a shard. The group has no token if that shard does not exist. */
     CompletableFuture<FencingGroups.Group> readFencingGroup(List<String> roomIds) {
         int shard = RoomIds.parseShard(roomIds.getFirst());
-        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_4
-                || shard < 0
-                || cluster.getReplicas(shard).isEmpty()) {
+        if (shard < 0 || cluster.getReplicas(shard).isEmpty()) {
             return CompletableFuture.completedFuture(new FencingGroups.Group(roomIds, null));
         }
         return createFencedWrites(request -> callShard(shard, request))
@@ -79,28 +77,18 @@ final class ShardCalls {
 
     private CompletableFuture<HostReply> submitFenced(
             ApiRequest request, HostRequest command, Function<HostRequest, CompletableFuture<HostReply>> sender) {
-        // Release 0.3.0 does not fence these, and would not count a fenced opening against its heap budget.
-        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_4
-                && (command instanceof HostRequest.OpenQuestion
-                        || command instanceof HostRequest.OpenQuestions
-                        || command instanceof HostRequest.Judge)) {
-            return sender.apply(command);
-        }
         return createFencedWrites(sender)
                 .submitWrite(
                         request,
-                        (token, key) -> sender.apply(
-                                        token == null ? command : new HostRequest.Fenced(token, command, key))
+                        (token, key) -> sender.apply(new HostRequest.Fenced(token, command, key))
                                 .thenApply(reply -> reply instanceof HostReply.FencingTokenStale
                                         ? Optional.empty()
                                         : Optional.of(reply)));
     }
 
     private FencedWrites createFencedWrites(Function<HostRequest, CompletableFuture<HostReply>> sender) {
-        return new FencedWrites(
-                cluster,
-                () -> sender.apply(new HostRequest.GetFencingToken())
-                        .thenApply(reply -> ((HostReply.FencingTokenIssued) reply).token()));
+        return new FencedWrites(() -> sender.apply(new HostRequest.GetFencingToken())
+                .thenApply(reply -> ((HostReply.FencingTokenIssued) reply).token()));
     }
 
     /** Responds with 204 once {@code command} is durable. */
@@ -194,12 +182,13 @@ final class ShardCalls {
                         : createError(HostReply.Reason.UNAVAILABLE, subject);
             });
         }
-        if (request.getProtocolVersion() > NodeProtocol.VERSION_2 && !isSupported(request)) {
+        if (!isSupported(request)) {
             return admin.confirmMap().handle((_, failure) -> {
                 throw failure == null && !isSupported(request)
                         ? new ApiException(
                                 ErrorCode.UPGRADE_INCOMPLETE,
-                                "allowed_players, media and the erasure of a player need release 0.3.0 on every member, but the cluster has protocol_version="
+                                "this request needs release 0." + request.getProtocolVersion()
+                                        + ".0 on every member, but the cluster has protocol_version="
                                         + cluster.getProtocolVersion())
                         : createError(HostReply.Reason.UNAVAILABLE, subject);
             });

@@ -1,6 +1,5 @@
 package io.fairbuzz.server.cluster;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
@@ -246,7 +245,7 @@ public final class ControlClient implements ClusterAdmin {
     public CompletableFuture<String> placeRoom(int expectedPlayerCount) {
         ClusterMap map = cache.getMap();
         return sendRequest(
-                        map.protocolVersion >= NodeProtocol.VERSION_3 ? leader : null,
+                        leader,
                         MessageType.ROOM_PLACEMENT,
                         new PlacementRequest(expectedPlayerCount, map.nextShardId, takeRoomUpdates()),
                         PlacementRequest.Reply.class)

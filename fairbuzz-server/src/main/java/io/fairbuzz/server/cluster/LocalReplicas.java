@@ -190,7 +190,7 @@ final class LocalReplicas {
     private void startReplica(int shard, List<String> members) throws IOException {
         LOGGER.info("Starting the replica of {} with members {}", Assignment.describeGroup(shard), members);
         Path directory = identity.claimReplica(getGroupId(shard));
-        if (cache.getProtocolVersion() < NodeProtocol.VERSION_4) {
+        if (cache.getMap().protocolVersion < NodeProtocol.VERSION_4) {
             new ReplicaDirectory(directory).deleteCommitFile();
         }
         Assignment assignment = cache.getMap().findAssignment(shard);

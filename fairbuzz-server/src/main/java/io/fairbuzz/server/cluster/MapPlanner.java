@@ -190,7 +190,7 @@ final class MapPlanner {
 
     private void balanceLoad(ClusterMap base, MapEditor map) {
         rooms.refreshLoads(base);
-        if (config.rebalancesPlayers() && map.protocolVersion >= NodeProtocol.VERSION_3) {
+        if (config.rebalancesPlayers()) {
             slowNodes.updateLevels(map);
             players.planDueMoves(base);
         } else {

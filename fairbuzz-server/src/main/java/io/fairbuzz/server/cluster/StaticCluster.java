@@ -62,7 +62,7 @@ public class StaticCluster implements ClusterAdmin {
 
     @Override
     public CompletableFuture<FencingToken> getFencingToken() {
-        return CompletableFuture.failedFuture(new UnsupportedOperationException());
+        return CompletableFuture.completedFuture(new FencingToken(0, 0));
     }
 
     @Override

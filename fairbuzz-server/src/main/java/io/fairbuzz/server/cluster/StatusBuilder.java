@@ -1,7 +1,5 @@
 package io.fairbuzz.server.cluster;
 
-import io.fairbuzz.core.codec.NodeProtocol;
-import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.NodeStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.ReplicaStatus;
@@ -9,6 +7,7 @@ import io.fairbuzz.protocol.cluster.ClusterStatus.ShardStatus;
 import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.metrics.LagMeter;
+import io.fairbuzz.server.transport.ProtocolVersions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -64,7 +63,7 @@ final class StatusBuilder {
         }
         return new ClusterStatus(
                 map.clusterId,
-                map.protocolVersion,
+                Math.max(map.protocolVersion, ProtocolVersions.SUPPORTED.min()),
                 unavailableCount == 0 && !writableShards.isEmpty(),
                 controlLeader == null,
                 cacheAgeMillis,
@@ -255,21 +254,11 @@ final class StatusBuilder {
         if (leader == null || 2 * (members.size() - silentCount) <= memberCount) {
             risks.add(name + (leader == null ? " has no leader" : " has no majority") + detail);
             return "unavailable";
-        } else if (!assignment.isControlGroup() && isAwaitingLossMark(leaderReport)) {
-            risks.add(name + " was recovered, and serves only its stored rulings until the upgrade ends" + detail);
-            return "unavailable";
         } else if (!problems.isEmpty()) {
             risks.add(name + " is below full replication" + detail);
             return "degraded";
         }
         return assignment.move() == null ? "healthy" : "moving";
-    }
-
-    /** A leader that follows a history reset serves once it has marked the loss, which requires protocol version 4. */
-    private boolean isAwaitingLossMark(@Nullable ReplicaReport leaderReport) {
-        return map.protocolVersion < NodeProtocol.VERSION_4
-                && leaderReport != null
-                && ResetEpochs.getEpoch(leaderReport.term()) > 0;
     }
 
     private void countShard(ShardStatus status) {

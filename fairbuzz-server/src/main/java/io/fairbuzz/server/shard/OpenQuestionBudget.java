@@ -25,11 +25,7 @@ final class OpenQuestionBudget {
 
     /** Like {@link ShardReplica#submitRequest}. The retry of an opened question is never refused. */
     boolean submitRequest(ShardReplica replica, HostRequest request, Consumer<HostReply> reply) {
-        List<HostRequest.OpenQuestion> openings = switch (request.unwrapCommand()) {
-            case HostRequest.OpenQuestion open -> List.of(open);
-            case HostRequest.OpenQuestions open -> open.listOpenings();
-            default -> List.of();
-        };
+        List<HostRequest.OpenQuestion> openings = request.unwrapCommand().listOpenings();
         if (openings.isEmpty() || !replica.isLeading()) {
             return replica.submitRequest(request, reply);
         }

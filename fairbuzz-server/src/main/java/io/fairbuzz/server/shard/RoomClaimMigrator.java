@@ -2,7 +2,6 @@ package io.fairbuzz.server.shard;
 
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomStore;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.RoomIds;
@@ -56,8 +55,7 @@ public final class RoomClaimMigrator implements AutoCloseable {
     }
 
     private void pollFirstShard(ShardHost host, String localNodeId) {
-        // From version 4 on, every node stores the copy of a new key itself.
-        if (finished || cluster.getProtocolVersion() < NodeProtocol.VERSION_4) {
+        if (finished) {
             return;
         }
         int shard = cluster.getShardIds().stream()

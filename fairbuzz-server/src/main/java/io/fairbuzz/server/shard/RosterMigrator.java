@@ -2,7 +2,6 @@ package io.fairbuzz.server.shard;
 
 import io.fairbuzz.core.archive.RosterMerge;
 import io.fairbuzz.core.archive.RosterPage;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.server.cluster.ClusterView;
@@ -52,7 +51,7 @@ public final class RosterMigrator implements AutoCloseable {
 
     private void pollReplica(int shard) {
         HostedReplica hosted = host.findReplica(shard);
-        if (hosted == null || cluster.getProtocolVersion() < NodeProtocol.VERSION_3) {
+        if (hosted == null) {
             afterKeys.remove(shard);
             return;
         }
@@ -72,8 +71,7 @@ public final class RosterMigrator implements AutoCloseable {
     /** Returns whether a page was committed and applied here. */
     private boolean logNextPage(int shard, HostedReplica hosted) {
         List<String> replicaNodeIds = cluster.getReplicas(shard);
-        if (cluster.getProtocolVersion() < NodeProtocol.VERSION_4
-                || hosted.getLog().isRecovering()
+        if (hosted.getLog().isRecovering()
                 || hosted.environment.findLeader() == null
                 || !replicaNodeIds.contains(localNodeId)) {
             return false;

@@ -2,9 +2,9 @@ package io.fairbuzz.server.shard;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
-import io.fairbuzz.core.host.HostQueries;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.RequestDescriptor;
 import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
@@ -113,19 +113,8 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
                         .whenComplete((_, _) -> permits.release());
             }
         }
-        MessageType type = switch (request) {
-            case HostRequest.GetRuling _,
-                    HostRequest.GetFeed _,
-                    HostRequest.ListRooms _,
-                    HostRequest.ListPlayers _,
-                    HostRequest.ListQuestions _,
-                    HostRequest.GetQuestion _,
-                    HostRequest.ListAnswers _,
-                    HostRequest.ExportValues _,
-                    HostRequest.ExportCheckpoint _,
-                    HostRequest.ImportPage _ -> MessageType.HOST_READ;
-            default -> MessageType.HOST_REQUEST;
-        };
+        MessageType type =
+                RequestDescriptor.of(request).cost().isBulk() ? MessageType.HOST_READ : MessageType.HOST_REQUEST;
         return sendRemoteRequest(nodeId, type, shard, request, timeoutMillis);
     }
 
@@ -146,14 +135,11 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
      * before", or "this request had no effect". Only the host's own retry may be told so.
      */
     static HostReply maskAmbiguousReply(HostRequest request, HostReply reply) {
-        HostRequest command = request.unwrapCommand();
         return switch (reply) {
             case HostReply.FencingTokenStale _
             when request instanceof HostRequest.Fenced fenced && fenced.idempotencyKey() == null -> UNAVAILABLE;
             case HostReply.Created created
-            when created.retry()
-                    && (command instanceof HostRequest.OpenQuestion || command instanceof HostRequest.OpenQuestions) ->
-                UNAVAILABLE;
+            when created.retry() && !request.unwrapCommand().listOpenings().isEmpty() -> UNAVAILABLE;
             case HostReply.Judged judged when judged.retry() -> UNAVAILABLE;
             case HostReply.Replies bulk ->
                 new HostReply.Replies(bulk.replies().stream()
@@ -186,8 +172,9 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
             HostedReplica local = host.findReplica(shard);
             if (local != null) {
                 // A follower learns of a commit only with the next heartbeat, and a read would end its deferral.
-                boolean prefersLeader =
-                        HostQueries.needsPrimary(request) || request.waitMillis() > 0 || local.hasDeferredEntries();
+                boolean prefersLeader = RequestDescriptor.of(request).needsPrimary()
+                        || request.waitMillis() > 0
+                        || local.hasDeferredEntries();
                 Optional.ofNullable(prefersLeader ? local.getLog().getLeader() : transport.getLocalNodeId())
                         .ifPresent(nodeIds::add);
             }
@@ -228,7 +215,7 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
         }
 
         private CompletableFuture<Optional<HostReply>> startAttempt(String nodeId, HostRequest attempt) {
-            if (!HostQueries.needsPrimary(attempt)) {
+            if (!RequestDescriptor.of(attempt).needsPrimary()) {
                 return sendToNode(nodeId, shard, attempt, attempt.waitMillis() + ATTEMPT_TIMEOUT_MILLIS);
             }
             CompletableFuture<Optional<HostReply>> command =
@@ -253,7 +240,7 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
         }
 
         private void finishCall(String nodeId, HostReply reply) {
-            if (HostQueries.needsPrimary(request) || mayHaveTakenEffect) {
+            if (RequestDescriptor.of(request).needsPrimary() || mayHaveTakenEffect) {
                 responsiveNodes.put(shard, nodeId);
             }
             result.complete(mayHaveTakenEffect ? maskAmbiguousReply(request, reply) : reply);

@@ -2,7 +2,6 @@ package io.fairbuzz.server.shard;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.StoreDigest;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.server.storage.RocksStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,23 +21,19 @@ final class StoreDigester {
     }
 
     /**
-     * For the shard's thread, which only opens a view of the store. The rest starts after {@code delayMicros}. The result never
-     * completes if another member at {@code protocolVersion} may compute another digest for the same values.
+     * For the shard's thread, which only opens a view of the store. The rest starts after {@code delayMicros}.
      */
-    CompletableFuture<Long> computeDigest(
-            Archive archive, RocksStore store, byte[] afterKey, long delayMicros, int protocolVersion) {
+    CompletableFuture<Long> computeDigest(Archive archive, RocksStore store, byte[] afterKey, long delayMicros) {
         Executor executor = delayMicros == 0
                 ? DIGEST_THREAD
                 : CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, DIGEST_THREAD);
         return ShardSnapshots.openView(archive, store, executor)
-                .thenComposeAsync(
+                .thenApplyAsync(
                         view -> {
                             try (view) {
                                 StoreDigest digest = StoreDigest.compute(view, afterKey);
                                 nextAfterKey = digest.nextAfterKey();
-                                return digest.hasFormat1Results() && protocolVersion < NodeProtocol.VERSION_4
-                                        ? new CompletableFuture<Long>()
-                                        : CompletableFuture.completedFuture(digest.checksum());
+                                return digest.checksum();
                             }
                         },
                         DIGEST_THREAD);

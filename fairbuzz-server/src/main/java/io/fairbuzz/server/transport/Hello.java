@@ -48,7 +48,12 @@ record Hello(ProtocolVersions versions, String clusterId) {
         return versions.negotiateVersion(peer.versions)
                 .orElseThrow(() -> new TransportException(
                         Reason.NOT_DELIVERED,
-                        "node %s supports %s, but this node supports %s; see the upgrade steps in CHANGELOG.md"
-                                .formatted(peerNodeId, peer.versions, versions)));
+                        ("node %s supports %s, but this node supports %s; upgrade every node to release 0.%d.0 first,"
+                                        + " or stop all nodes for the upgrade, as CHANGELOG.md describes")
+                                .formatted(
+                                        peerNodeId,
+                                        peer.versions,
+                                        versions,
+                                        Math.max(versions.min(), peer.versions.min()))));
     }
 }

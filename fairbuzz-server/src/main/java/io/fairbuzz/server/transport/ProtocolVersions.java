@@ -8,9 +8,9 @@ import java.util.OptionalInt;
  * and snapshots. A release also supports its predecessor's {@code max}, so that nodes can be upgraded one at a time.
  */
 public record ProtocolVersions(int min, int max) {
-    /** Release 0.N.0 introduced version N. Version 1 has neither negotiation nor cluster IDs. */
+    /** Release 0.N.0 introduced version N. */
     public static final ProtocolVersions SUPPORTED =
-            new ProtocolVersions(NodeProtocol.VERSION_2, NodeProtocol.VERSION_5);
+            new ProtocolVersions(NodeProtocol.VERSION_4, NodeProtocol.VERSION_5);
 
     /** Returns the highest version in both ranges. */
     OptionalInt negotiateVersion(ProtocolVersions other) {

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.server.auth.ClientSecurity;
@@ -43,6 +44,7 @@ class ApiServer implements ShardClient, AutoCloseable {
     final BlockingQueue<HostRequest> shardRequests = new LinkedBlockingQueue<>();
     volatile Function<HostRequest, CompletableFuture<HostReply>> shard =
             _ -> CompletableFuture.completedFuture(new HostReply.Created(false));
+    private boolean admitsEveryWrite;
     volatile boolean ready = true;
     volatile boolean acceptingJoins = true;
 
@@ -80,6 +82,12 @@ class ApiServer implements ShardClient, AutoCloseable {
         return ClientSecurity.fromKeys(keys);
     }
 
+    /** Makes the fence admit every write, so that {@link #shard} and {@link #shardRequests} see only the commands. */
+    ApiServer admitEveryWrite() {
+        admitsEveryWrite = true;
+        return this;
+    }
+
     void setReply(HostReply reply) {
         shard = _ -> CompletableFuture.completedFuture(reply);
     }
@@ -113,8 +121,12 @@ class ApiServer implements ShardClient, AutoCloseable {
 
     @Override
     public CompletableFuture<HostReply> sendRequest(int shardId, HostRequest request) {
-        shardRequests.add(request);
-        return shard.apply(request);
+        if (admitsEveryWrite && request instanceof HostRequest.GetFencingToken) {
+            return CompletableFuture.completedFuture(new HostReply.FencingTokenIssued(new FencingToken(1, 0)));
+        }
+        HostRequest command = admitsEveryWrite ? request.unwrapCommand() : request;
+        shardRequests.add(command);
+        return shard.apply(command);
     }
 
     @Override

@@ -68,7 +68,6 @@ class FeedHistoryTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void newerBackupAfterAnOlderOneContinuesAtTheFirstUnreadEvent(int interimEventCount) throws Exception {
-        server.cluster.raiseProtocolVersion();
         readPages(ORIGINAL, 2);
         readPages(ORIGINAL.forkHistory(2, RESUME, interimEventCount), 4);
         readPositions.clear();
@@ -80,7 +79,6 @@ class FeedHistoryTest {
 
     @Test
     void everyEventOfRandomlyForkedHistoriesIsReadOnce() throws Exception {
-        server.cluster.raiseProtocolVersion();
         Random random = new Random(1);
         for (int trial = 0; trial < 30; trial++) {
             cursor = "0";
@@ -100,7 +98,6 @@ class FeedHistoryTest {
 
     @Test
     void cursorStaysWithin255CharactersAfterManyRestores() throws Exception {
-        server.cluster.raiseProtocolVersion();
         History history = ORIGINAL;
         for (int restoreCount = 1; restoreCount <= 12; restoreCount++) {
             history = history.forkHistory(history.positions.size(), (1L << 52) + RESUME * restoreCount, 1);
@@ -109,13 +106,6 @@ class FeedHistoryTest {
 
         assertThat(readPositions).isEqualTo(history.positions);
         assertThat(cursor).hasSizeLessThanOrEqualTo(255);
-    }
-
-    @Test
-    void cursorIsAPositionDuringAnUpgrade() throws Exception {
-        readPages(ORIGINAL.forkHistory(2, RESUME, 1), 2);
-
-        assertThat(cursor).isEqualTo(Long.toString(RESUME + 1));
     }
 
     @ParameterizedTest

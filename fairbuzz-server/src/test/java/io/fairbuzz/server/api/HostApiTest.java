@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fairbuzz.core.archive.RoomMetadata;
+import io.fairbuzz.core.host.AwaitedPlayers;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.Answer;
@@ -38,7 +39,7 @@ class HostApiTest {
     private static final String QUESTION_PATH = ROOM_PATH + "/questions/1";
 
     @AutoClose
-    private final ApiServer server = new ApiServer();
+    private final ApiServer server = new ApiServer().admitEveryWrite();
 
     @Test
     void documentsExactlyTheServedRoutesAndErrorCodes() {
@@ -112,7 +113,11 @@ class HostApiTest {
                 .get("room_id")
                 .asText();
         RoomSettings settings = new RoomSettings(1_000_000, 1_500_000);
-        assertThat(server.shardRequests).containsExactly(new HostRequest.CreateRoom(roomId, settings));
+        assertThat(server.shardRequests)
+                .singleElement()
+                .usingRecursiveComparison()
+                .ignoringFields("metadata.createdAtEpochMillis")
+                .isEqualTo(new HostRequest.CreateRoom(roomId, settings));
         server.setReply(new HostReply.RoomState("n7", settings, 5, 2, true, RoomMetadata.NONE, false));
         assertThat(readJson(server.call("GET", ROOM_PATH, ""), 200).get("replicas"))
                 .map(JsonNode::asText)
@@ -181,22 +186,18 @@ class HostApiTest {
     }
 
     @Test
-    void refusesAllowlistsAndErasuresUntilEveryMemberIsUpgraded() throws Exception {
-        String body = "{\"prompt\":1,\"allowed_players\":[]}";
-        assertProblem(server.call("PUT", QUESTION_PATH, body), 409, "upgrade_incomplete");
-        assertProblem(server.call("POST", ROOM_PATH + "/players/a/erase", ""), 409, "upgrade_incomplete");
-        String bulkBody =
-                "{\"rooms\":[{\"room_id\":\"%s\",\"question\":1,\"allowed_players\":[\"a\"]}],\"body\":{\"prompt\":1}}"
-                        .formatted(ROOM_ID);
-        assertThat(server.call("POST", "/v1/questions", bulkBody).body()).contains("upgrade_incomplete");
+    void refusesTheRoutesOfThisReleaseUntilEveryMemberIsUpgraded() throws Exception {
+        assertProblem(server.call("POST", QUESTION_PATH + "/close", ""), 409, "upgrade_incomplete");
+        assertProblem(server.call("GET", QUESTION_PATH + "/awaited", ""), 409, "upgrade_incomplete");
         server.cluster.hasControlLeader = false;
-        assertProblem(server.call("PUT", QUESTION_PATH, body), 503, "unavailable");
+        assertProblem(server.call("GET", QUESTION_PATH + "/awaited", ""), 503, "unavailable");
         assertThat(server.shardRequests).isEmpty();
 
         server.cluster.raiseProtocolVersion();
-        assertThat(server.call("PUT", QUESTION_PATH + "?fencing_token=1-0", body)
-                        .statusCode())
-                .isEqualTo(201);
+        server.setReply(new HostReply.Awaited(AwaitedPlayers.selectLongest(
+                List.of(new AwaitedPlayers.Entry("ana", 400_000), new AwaitedPlayers.Entry("bo", 1_900_000)))));
+        assertThat(server.call("GET", QUESTION_PATH + "/awaited", "").body()).endsWith("""
+"awaited_count":2,"remaining_ms":1900,"players":[{"player_id":"bo","remaining_ms":1900},{"player_id":"ana","remaining_ms":400}]}""");
     }
 
     @Test

@@ -22,7 +22,7 @@ class HttpConnectionTest {
     private static final String LAST_REQUEST = "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n";
 
     @AutoClose
-    private final ApiServer server = new ApiServer();
+    private final ApiServer server = new ApiServer().admitEveryWrite();
 
     @AutoClose
     private Socket socket;
@@ -50,7 +50,9 @@ class HttpConnectionTest {
     @Test
     void closesAConnectionWithTooManyUnansweredRequests() throws IOException {
         server.shard = _ -> new CompletableFuture<>();
-        sendText((createHead(1, "Content-Length: 12") + BODY).repeat(128) + LAST_REQUEST);
+        String read = "GET " + ApiServer.ROOM_PATH + " HTTP/1.1\r\nAuthorization: bearer "
+                + server.keys.apiKeys().getFirst() + "\r\n\r\n";
+        sendText(read.repeat(128) + LAST_REQUEST);
         assertThat(readStatusesUntilClose()).isEmpty();
         assertThat(server.shardRequests).hasSize(128);
     }

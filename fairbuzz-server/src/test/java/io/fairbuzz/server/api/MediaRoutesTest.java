@@ -98,15 +98,6 @@ class MediaRoutesTest {
         assertThat(server.shardRequests).isEmpty();
     }
 
-    @Test
-    void sendsNoShardRequestDuringAnUpgrade() throws Exception {
-        try (var upgrading = new ApiServer()) {
-            var response = upgrading.call("PUT", ROOM_PATH + "/media", encodeRequest(null, URLS));
-            assertThat(response.body()).contains("upgrade_incomplete");
-            assertThat(upgrading.shardRequests).isEmpty();
-        }
-    }
-
     private HttpResponse<String> sendUnchecked(List<String> urls) throws Exception {
         return server.callWithKey(
                 server.keys.apiKeys().getFirst(), "PUT", ROOM_PATH + "/media", encodeRequest(null, urls));

@@ -28,7 +28,7 @@ class RequestLimitsTest {
     private static final String SMALL_BODY = "{\"prompt\":1}";
 
     @AutoClose
-    private final ApiServer server = new ApiServer();
+    private final ApiServer server = new ApiServer().admitEveryWrite();
 
     private final String authorization =
             "Authorization: Bearer " + server.keys.apiKeys().getFirst() + "\r\n";

@@ -169,6 +169,7 @@ class RoomCreationTest {
         return switch (request) {
             case HostRequest.ClaimRoomId claim ->
                 new HostReply.Claimed(claims.computeIfAbsent(claim.keyHash(), _ -> claim.claim()));
+            case HostRequest.FindRoomClaim find -> new HostReply.FoundClaim(claims.get(find.keyHash()));
             case HostRequest.CreateRoom create -> new HostReply.Created(!roomIds.add(create.roomId()));
             case HostRequest.GetRoom read when roomIds.contains(read.roomId()) -> new HostReply.Pending();
             default -> new HostReply.Failure(HostReply.Reason.DATA_MAY_BE_LOST);

@@ -3,6 +3,7 @@ package io.fairbuzz.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RulingSummary;
 import java.util.List;
@@ -27,12 +28,15 @@ class RulingEncoderTest {
 
     @Test
     void writesTheReferenceBytes() {
-        assertThat(RulingEncoder.encodePage(SUMMARY, ENTRIES)).asString(UTF_8).isEqualTo(EXPECTED_JSON);
+        assertThat(RulingEncoder.encodePage(new HostReply.RulingPage(SUMMARY, ENTRIES)))
+                .asString(UTF_8)
+                .isEqualTo(EXPECTED_JSON);
     }
 
     @Test
     void writesAnEmptyRuling() {
-        assertThat(RulingEncoder.encodePage(new RulingSummary("r", 2, 5, null, 0, "ab"), List.of()))
+        assertThat(RulingEncoder.encodePage(
+                        new HostReply.RulingPage(new RulingSummary("r", 2, 5, null, 0, "ab"), List.of())))
                 .asString(UTF_8)
                 .isEqualTo("""
                 {"room_id":"r","question":2,"cutoff_us":5,"winner":null,"ranked_count":0,"digest":"ab","ranking":[]}""");

@@ -2,7 +2,6 @@ package io.fairbuzz.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.NodeStatus;
 import io.fairbuzz.protocol.cluster.ClusterStatus.ShardStatus;
@@ -70,28 +69,6 @@ class StatusBuilderTest {
         assertThat(cluster.getStatus().risks())
                 .hasSize(expectedRiskCount)
                 .allMatch(risk -> risk.startsWith("The disk of node"));
-    }
-
-    @Test
-    void recoveredShardsAreUnavailableUntilTheUpgradeEnds() {
-        PlannerFixture cluster = PlannerFixture.formCluster(3);
-        cluster.term = ResetEpochs.LENGTH + 1;
-        cluster.runningNodes.keySet().forEach(nodeId -> cluster.protocolVersions.put(nodeId, 3));
-        cluster.runSeconds(1);
-
-        assertThat(cluster.getStatus().shards()).map(ShardStatus::state).containsOnly("unavailable");
-        assertThat(cluster.getStatus().questionsCanRun()).isFalse();
-        assertThat(cluster.getStatus().risks())
-                .filteredOn(risk -> risk.contains("until the upgrade"))
-                .hasSize(3);
-
-        assertThat(cluster.getStatus().risks()).noneMatch(risk -> risk.contains("leader"));
-
-        cluster.protocolVersions.replaceAll((_, _) -> 4);
-        cluster.runSeconds(1);
-
-        assertThat(cluster.getStatus().shards()).map(ShardStatus::state).containsOnly("healthy");
-        assertThat(cluster.getStatus().risks()).isEmpty();
     }
 
     @Test

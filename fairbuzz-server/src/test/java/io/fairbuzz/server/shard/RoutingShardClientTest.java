@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.core.model.QuestionSettings;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,11 @@ class RoutingShardClientTest {
     @Test
     void aBulkOpeningDoesNotReportItsOwnAttemptAsAnEarlierRequest() {
         var settings = new QuestionSettings("1", 1, 0, null, null, List.of(), "00");
-        var request =
-                new HostRequest.Fenced(TOKEN, new HostRequest.OpenQuestions(List.of(), settings, Map.of()), "key");
+        var request = new HostRequest.Fenced(
+                TOKEN,
+                new HostRequest.OpenQuestions(
+                        List.of(new QuestionId("a", 1), new QuestionId("b", 1)), settings, Map.of()),
+                "key");
         HostReply created = new HostReply.Created(false);
         assertThat(maskAmbiguousReply(request, new HostReply.Replies(List.of(created, new HostReply.Created(true)))))
                 .isEqualTo(new HostReply.Replies(List.of(created, UNAVAILABLE)));
