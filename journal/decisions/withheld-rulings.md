@@ -61,6 +61,18 @@ if a shard is slow. It is not part of any wait for a ruling, and an opening with
 
 Each node also remembers the rooms that it failed to open, which covers the retries of a 0.4.0 client.
 
+## Measured
+
+One run on three local nodes: 4,000 players in 400 rooms, 5 bulk openings with a 600 ms window. Other work overloaded the machine, so the generator
+declared its latencies invalid. It found no broken promise. No run without withholding was made, so the cost of the extra round is not measured.
+
+| | |
+|---|---|
+| Earliest ruling frame after the bulk request was sent | 630 ms |
+| First ruling frame after the room's first prompt plus the window, in the 1,338 questions that were ruled early | p50 8 ms, p99 51 ms |
+| Winners whose answer may follow a reveal | 26 of 1,974 |
+| Those who would otherwise have been verified | 1 |
+
 ## Limits
 
 - Requests that share no room and name none in `other_rooms` are separate openings, unless one retries failed rooms on the same node.
@@ -71,3 +83,4 @@ Each node also remembers the rooms that it failed to open, which covers the retr
 ## Tests
 
 `WithheldRulingTest` covers the primary in virtual time. `WithheldRulingIT` covers the routes, a killed primary and three kinds of retry on real processes.
+The seeded simulation opens no withheld question yet.
