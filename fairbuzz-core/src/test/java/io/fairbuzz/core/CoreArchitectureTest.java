@@ -64,10 +64,10 @@ class CoreArchitectureTest {
     @ParameterizedTest
     @CsvSource({
         "timing, codec model",
-        "presence, model timing",
+        "wait, model stream timing",
         "round, log model timing",
         "gateway, codec model stream timing",
-        "primary, archive codec host log model presence round stream timing"
+        "primary, archive codec host log model round stream timing wait"
     })
     void corePackageUsesOnlyItsListedDependencies(String name, String dependencies) {
         String[] allowed = Stream.of((name + " " + dependencies).split(" "))

@@ -10,11 +10,13 @@ import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
-import io.fairbuzz.core.timing.PendingHandshakes;
+import io.fairbuzz.core.stream.SessionIdentity;
+import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.LongConsumer;
 
@@ -27,7 +29,6 @@ final class GatewaySocket implements PlayerConnection {
     final GatewayLoop loop;
 
     private final DoubtRecorder doubts;
-    private final PendingHandshakes handshakes;
 
     /** Each element takes the earliest possible time of its arrival. */
     private final Queue<LongConsumer> unreadFrames = new ArrayDeque<>();
@@ -35,19 +36,15 @@ final class GatewaySocket implements PlayerConnection {
     private PlayerSession session;
     private long openedAt;
     private boolean welcomed;
+    private boolean standby;
     private long moveSentAt = Simulator.NEVER;
 
     GatewaySocket(GatewayLoop loop, ClientSocket client) {
         this.loop = loop;
         this.client = client;
         doubts = new DoubtRecorder(client);
-        handshakes = loop.process.silenceMonitor.getHandshakes();
-        loop.process.sockets.add(this);
-    }
 
-    /** A process learns of a connection only at the end of the TCP handshake. */
-    void receiveConnection() {
-        enqueueFrame(_ -> handshakes.recordAcceptance(this, loop.thread.readClock()));
+        loop.process.sockets.add(this);
     }
 
     void receiveUpgrade() {
@@ -73,8 +70,14 @@ final class GatewaySocket implements PlayerConnection {
         doubts.recordClose();
         enqueueFrame(_ -> {
             loop.process.sockets.remove(this);
-            handshakes.recordClose(this, loop.thread.readClock());
-            if (session != null && closeCode == CloseCodes.SESSION_ENDED) {
+
+            if (session != null
+                    && client.unloading
+                    && (closeCode == CloseCodes.SESSION_ENDED || closeCode == CloseCodes.GOING_AWAY)) {
+                session.onPageUnloaded();
+            } else if (session != null && closeCode == CloseCodes.GOING_AWAY) {
+                session.onGoingAway();
+            } else if (session != null && closeCode == CloseCodes.SESSION_ENDED) {
                 session.onPlannedClose(false);
             } else if (session != null && closeCode == CloseCodes.SURPLUS && moveSentAt != Simulator.NEVER) {
                 session.onPlannedClose(true);
@@ -89,12 +92,12 @@ final class GatewaySocket implements PlayerConnection {
         long now = loop.process.simulator.getTime();
         if (!draining) {
             moveSentAt = Simulator.NEVER;
-        } else if (welcomed && moveSentAt == Simulator.NEVER) {
+        } else if (welcomed && !standby && moveSentAt == Simulator.NEVER) {
             moveSentAt = now;
             writeFrame(new ServerMessage.Move(client.player.room.listEndpoints(client.node).stream()
                     .skip(1)
                     .toList()));
-        } else if (welcomed && now - moveSentAt > MOVE_TIMEOUT_MICROS) {
+        } else if (welcomed && (standby || now - moveSentAt > MOVE_TIMEOUT_MICROS)) {
             welcomed = false;
             close(DisconnectReason.DRAINING);
             session.onClosed(false);
@@ -116,7 +119,15 @@ final class GatewaySocket implements PlayerConnection {
     public void sendWelcome() {
         welcomed = true;
         PlayerRecorder player = client.player;
-        writeFrame(new ServerMessage.Welcome(player.room.id, player.id, player.room.listEndpoints(client.node)));
+        List<String> endpoints = player.room.listEndpoints(client.node);
+        writeFrame(new ServerMessage.Welcome(
+                player.room.id,
+                player.id,
+                endpoints,
+                null,
+                false,
+                client.node.id,
+                !standby && loop.gateway.canOfferStandby() ? endpoints.subList(1, endpoints.size()) : List.of()));
     }
 
     @Override
@@ -130,6 +141,11 @@ final class GatewaySocket implements PlayerConnection {
 
     @Override
     public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
+        if (standby) {
+            client.hedged = true;
+            loop.process.simulator.incrementCounter("player.standby_prompted");
+            client.player.recordHedge();
+        }
         int windowMillis = (int) Durations.toMillis(prompt.answerWindowMicros());
         writeFrame(new ServerMessage.Prompt(
                 prompt.question(),
@@ -204,14 +220,25 @@ final class GatewaySocket implements PlayerConnection {
     private void handleMessage(ClientMessage message, long earliest, long latest) {
         doubts.recordRead(message);
         switch (message) {
-            case ClientMessage.Join(String playerId, String sessionId, boolean _, String _) -> {
-                handshakes.recordCompletion(this);
-                session = loop.gateway.joinPlayer(this, client.player.room.id, playerId, sessionId);
+            case ClientMessage.Join join -> {
+                standby = join.isStandby();
+                var identity = SessionIdentity.ofPlayer(client.player.room.id, join.token(), join.sessionId());
+                session = standby
+                        ? loop.gateway.joinStandby(this, identity, Timeouts.NEVER)
+                        : loop.gateway.joinRoom(this, identity, Timeouts.NEVER);
+            }
+            case ClientMessage.Promote _ -> {
+                standby = false;
+                client.player.recordHedge();
+                if (welcomed) {
+                    sendWelcome();
+                }
+                session.onPromote(earliest, latest);
             }
             case ClientMessage.Pong(long id, boolean _) -> session.onPong(id, earliest, latest);
             case ClientMessage.Displayed(int question) -> session.onDisplayed(question, earliest, latest);
             case ClientMessage.Loaded(int revision) -> session.onMediaLoaded(revision);
-            case ClientMessage.Leave _, ClientMessage.Promote _ -> {}
+            case ClientMessage.Leave _ -> {}
             case ClientMessage.Pass(int question) -> session.onPass(question, earliest, latest);
             case ClientMessage.Answer(int question, String stamp, long reactionMicros, String choice) -> {
                 session.onAnswer(question, stamp, reactionMicros, choice, earliest, latest);

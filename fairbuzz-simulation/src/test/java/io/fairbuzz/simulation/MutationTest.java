@@ -41,7 +41,7 @@ class MutationTest {
                 "public boolean canSupportCandidate(",
                 "$0 LogPosition any) { return true; } boolean applyRule(",
                 "P1_"),
-        SKIP_RECONNECT_WAIT("presence/Presence.java", "waiting = micros > 0;", "", "eligible_refused"),
+        SKIP_RECONNECT_WAIT("wait/WaitPolicy.java", "wait.running = true;", "", "eligible_refused"),
         NEVER_STOP_THE_CLOCK(
                 "timing/PathClock.java",
                 "public void recordDisturbance(long since, long now) {",

@@ -1,6 +1,8 @@
 package io.fairbuzz.simulation;
 
+import io.fairbuzz.client.player.Connection;
 import io.fairbuzz.loadtest.check.ServiceFaults;
+import io.fairbuzz.protocol.player.CloseCodes;
 import java.util.List;
 
 /** Stalls or resets client connections. What is no {@link ServiceFaults service fault} is recorded as link delay. */
@@ -13,6 +15,7 @@ final class ProxyFaults {
         if (fault.kind() == Fault.Kind.STALL_CLIENTS) {
             simulator.incrementCounter("stall." + direction);
         }
+        int closeCode = simulator.drawBoolean(0.7) ? Connection.ABNORMAL_CLOSURE : CloseCodes.GOING_AWAY;
         for (Node node : fault.nodes()) {
             List<ClientSocket> sockets =
                     node.process.sockets.stream().map(socket -> socket.client).toList();
@@ -26,7 +29,7 @@ final class ProxyFaults {
             simulator.traceEvent(
                     () -> fault.kind() + " hits " + hitSockets + " with share=" + share + " direction=" + direction);
             if (fault.kind() == Fault.Kind.RESET_CLIENTS) {
-                hitSockets.forEach(socket -> resetSocket(socket, fault, share));
+                hitSockets.forEach(socket -> resetSocket(socket, fault, share, closeCode));
             } else if (probability == 1) {
                 node.proxyStall.extendStall(direction, fault.endedAt());
             } else {
@@ -41,18 +44,24 @@ final class ProxyFaults {
                 .count();
     }
 
-    private static void resetSocket(ClientSocket socket, Fault fault, double share) {
+    private static void resetSocket(ClientSocket socket, Fault fault, double share, int closeCode) {
         if (socket.isOpen() && !ServiceFaults.includesReset(share)) {
             socket.player.record.recordProxyReset(fault.startedAt(), socket.player.link.kind.maxRoundTripMicros);
         }
-        socket.reset();
+        socket.reset(closeCode);
     }
 
-    /** A partial stall is link delay only for a connection that is still being set up. */
+    /** A partial stall is link delay for a connection that is still being set up, and if it holds a standby and its main connection. */
     private static void stallSocket(ClientSocket socket, Fault fault, ProxyStall.Direction direction) {
-        if (socket.isOpen() && !socket.isJoined()) {
+        socket.stall.extendStall(direction, fault.endedAt());
+        boolean isJoining = socket.isOpen() && !socket.isJoined() && !socket.standby;
+        List<ClientSocket> joined =
+                socket.player.sockets.stream().filter(ClientSocket::isJoined).toList();
+        boolean holdsEveryPath = socket.isJoined()
+                && joined.stream().anyMatch(other -> other.standby)
+                && joined.stream().allMatch(other -> other.stall.isActive(fault.startedAt()));
+        if (isJoining || holdsEveryPath) {
             socket.player.recordProxyStall(fault.startedAt(), fault.endedAt() + ClientSocket.MAX_RETRANSMIT_MICROS);
         }
-        socket.stall.extendStall(direction, fault.endedAt());
     }
 }

@@ -11,6 +11,10 @@ final class ProxyStall {
     long uplinkUntil;
     long downlinkUntil;
 
+    boolean isActive(long now) {
+        return Math.max(uplinkUntil, downlinkUntil) > now;
+    }
+
     void extendStall(Direction direction, long endAt) {
         if (direction != Direction.DOWNLINK) {
             uplinkUntil = Math.max(uplinkUntil, endAt);

@@ -27,6 +27,9 @@ final class RoomRecorder {
 
     final Cluster cluster;
     final List<Fault> faults;
+    /** The probability that a player keeps a standby connection. */
+    final double standbyShare;
+
     final int shard;
     final String id;
     final RoomSettings settings;
@@ -40,6 +43,7 @@ final class RoomRecorder {
     RoomRecorder(Cluster cluster, List<Fault> faults) {
         this.cluster = cluster;
         this.faults = faults;
+        standbyShare = cluster.simulator.drawElement(List.of(0.0, 0.5, 1.0, 1.0));
         Simulator simulator = cluster.simulator;
         shard = simulator.random.nextInt(cluster.membersByShard.size());
         id = RoomIds.createRoomId(shard, simulator.random);

@@ -2,21 +2,23 @@ package io.fairbuzz.core.primary;
 
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.RefusalReason;
-import io.fairbuzz.core.presence.ConnectionState;
 import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.PrimaryMessage;
+import io.fairbuzz.core.wait.ConnectionState;
 import org.jspecify.annotations.Nullable;
 
 /** The primary's view of one connection. */
 final class Attachment extends ConnectionState {
     final GatewayStream stream;
     final int handle;
-    /** The last question whose ruling the connection had at its join, or 0. */
-    final int knownRuling;
+    /** The last question whose ruling the client had when this connection was last subscribed, or 0. */
+    int knownRuling;
 
     /** Whether the connection was welcomed on an earlier stream. */
     final boolean replayed;
-    /** Whether the welcome has been sent, after which the connection gets every prompt and ruling. */
+    /** Whether the welcome has been sent. */
+    boolean admitted;
+    /** Whether the connection gets every prompt and ruling: from its welcome or, for a standby, during a hedge. */
     boolean welcomed;
     /** Whether the connection no longer belongs to its player. Its gateway may not know that yet. */
     boolean detached;
@@ -29,11 +31,8 @@ final class Attachment extends ConnectionState {
     /** The revision of the last media announcement whose files the client has, or 0. */
     int loadedMediaRevision;
 
-    /** The shortest recent round trip that the gateway has reported, or {@link Long#MAX_VALUE}. */
-    long roundTripMicros = Long.MAX_VALUE;
-
-    Attachment(GatewayStream stream, GatewayMessage.Join join) {
-        super(join.away());
+    Attachment(GatewayStream stream, GatewayMessage.Join join, boolean standby) {
+        super(standby, join.away());
         this.stream = stream;
         this.handle = join.handle();
         this.knownRuling = join.lastRuling();
@@ -46,6 +45,11 @@ final class Attachment extends ConnectionState {
     }
 
     void sendDisconnect(DisconnectReason reason) {
-        stream.sendMessage(new PrimaryMessage.Disconnect(handle, reason));
+        // These reasons end the session, whose main connection may still be owed a ruling.
+        boolean premature = isStandby()
+                && !welcomed
+                && (admitted || !replayed)
+                && (reason == DisconnectReason.ROOM_CLOSED || reason == DisconnectReason.TOKEN_EXPIRED);
+        stream.sendMessage(new PrimaryMessage.Disconnect(handle, premature ? DisconnectReason.STALE_JOIN : reason));
     }
 }

@@ -39,6 +39,13 @@ final class JoinAdmission {
         if (seated != null && seated.sessionHash != sessionHash && openedEarliest < seated.sessionOpenedAt) {
             return DisconnectReason.STALE_JOIN;
         }
+        // A standby takes no seat, and does not revive a session that has ended.
+        if (attachment.isStandby()
+                && (seated == null
+                        || seated.sessionHash != sessionHash
+                        || !(join.welcomed() || seated.wait.hasMainConnection()))) {
+            return DisconnectReason.STALE_JOIN;
+        }
         // The seat of this replay has been released, as by a leave on another connection.
         if (seated == null && !join.identity().spectator() && join.welcomed()) {
             return DisconnectReason.STALE_JOIN;

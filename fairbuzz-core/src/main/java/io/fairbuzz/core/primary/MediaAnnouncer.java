@@ -34,7 +34,7 @@ final class MediaAnnouncer {
 
     /** Call after each welcome, which a new primary or stream repeats. */
     void addRecipient(Attachment attachment) {
-        if (attachment.welcomed && getAnnouncement().revision() > 0) {
+        if (attachment.welcomed && !attachment.isStandby() && getAnnouncement().revision() > 0) {
             recipients.add(attachment);
             stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
         }

@@ -4,6 +4,7 @@ import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.TimerQueue;
+import io.fairbuzz.core.wait.ShardMonitor;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

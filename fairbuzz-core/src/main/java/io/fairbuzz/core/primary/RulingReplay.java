@@ -94,7 +94,7 @@ final class RulingReplay {
 
     private void appendRulings(Room room, Recipient player, Attachment attachment, int question) {
         // A connection that stayed open is owed every ruling that was published while it had no stream.
-        int firstMissed = attachment.replayed
+        int firstMissed = attachment.replayed && !attachment.joinedAsStandby
                 ? Math.max(attachment.knownRuling + 1, question - MAX_MISSED_RULING_COUNT)
                 : findFirstUnconfirmedRuling(player, attachment, question);
         for (int missed = firstMissed; missed < question; missed++) {
@@ -115,7 +115,9 @@ final class RulingReplay {
      * question confirms the rulings before it, because they precede its prompt on every connection.
      */
     private int findFirstUnconfirmedRuling(Recipient player, Attachment attachment, int lastQuestion) {
-        int minQuestion = attachment.startsSession ? lastQuestion : Math.max(1, lastQuestion - MAX_MISSED_RULING_COUNT);
+        int minQuestion = attachment.startsSession
+                ? lastQuestion
+                : Math.max(Math.max(1, attachment.knownRuling), lastQuestion - MAX_MISSED_RULING_COUNT);
         int question = lastQuestion;
         while (question > minQuestion && !hasResponded(player, question)) {
             question--;

@@ -21,6 +21,9 @@ final class WallTimeLimit {
     /** A new primary leaves the gateways this long to replay the answers that they hold. */
     private static final long MIN_REMAINING_MICROS = 2_000_000;
 
+    /** A prompt that a fault has repeated starts the window again, so the limit covers two windows and this time for the fault. */
+    private static final long REPEATED_WINDOW_MARGIN_MICROS = 20_000_000;
+
     private final String roomId;
     private final int question;
     private final CommitPipeline pipeline;
@@ -41,7 +44,9 @@ final class WallTimeLimit {
         long serviceTime = clock.getServiceTime();
         long limitMicros = question.getSettings().answerWindowMicros()
                 + settings.maxLinkDelayMicros()
-                + Timeouts.WALL_TIME_LIMIT_MICROS;
+                + Math.max(
+                        Timeouts.WALL_TIME_LIMIT_MICROS,
+                        question.getSettings().answerWindowMicros() + REPEATED_WINDOW_MARGIN_MICROS);
         this.roomId = roomId;
         this.question = question.getNumber();
         this.pipeline = pipeline;

@@ -5,8 +5,8 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.Durations;
+import io.fairbuzz.core.model.Liveness;
 import io.fairbuzz.core.timing.AnswerTiming;
-import io.fairbuzz.core.timing.ClientActivity;
 import io.fairbuzz.core.timing.RemoteReading;
 
 /** What a gateway tells a primary about one connection. */
@@ -182,7 +182,13 @@ public sealed interface GatewayMessage extends Encodable {
     }
 
     /** Covers all connections of the gateway's node, in lower bounds on the primary's clock. Needs protocol version 4. */
-    record ReportActivity(ClientActivity activity) implements GatewayMessage {
+    record ReportActivity(long heardAt, long lostAt) implements GatewayMessage {
+        static ReportActivity read(BinaryReader reader) {
+            long heardAt = reader.readLong();
+            reader.readLong();
+            return new ReportActivity(heardAt, reader.readLong());
+        }
+
         /** No connection has this handle. */
         @Override
         public int handle() {
@@ -191,10 +197,11 @@ public sealed interface GatewayMessage extends Encodable {
 
         @Override
         public void write(BinaryWriter writer) {
+            // Release 0.4.0 reads the time of a departure in between.
             writer.writeByte(57)
-                    .writeNumber(activity.heardAt())
-                    .writeNumber(activity.departedAt())
-                    .writeNumber(activity.lostAt());
+                    .writeNumber(heardAt)
+                    .writeNumber(RemoteReading.NONE)
+                    .writeNumber(lostAt);
         }
     }
 
@@ -232,6 +239,44 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** The {@code join} of a connection that began as a standby. Needs protocol version 5. */
+    record JoinStandby(Join join) implements GatewayMessage {
+        @Override
+        public int handle() {
+            return join.handle();
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(130).writeValue(join);
+        }
+    }
+
+    /** Makes a standby a main connection. Needs protocol version 5. */
+    record Promote(int handle) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(131).writeNumber(handle);
+        }
+    }
+
+    /**
+     * The connection's liveness has changed. Needs protocol version 5.
+     *
+     * @param question that of the last {@link PrimaryMessage.Probe}
+     * @param confirmedRuling the last question whose ruling the client is known to have received here, or 0
+     */
+    record ReportLiveness(int handle, Liveness liveness, int question, int confirmedRuling) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(132)
+                    .writeNumber(handle)
+                    .writeEnum(liveness)
+                    .writeNumber(question)
+                    .writeNumber(confirmedRuling);
+        }
+    }
+
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> Join.read(reader, Durations.UNKNOWN, RemoteReading.NONE, 0);
@@ -252,9 +297,19 @@ public sealed interface GatewayMessage extends Encodable {
             case 47 -> new ReportDisplay(reader.readInt(), reader.readInt(), reader.readLong());
             case 55 -> new ReportAmbiguousClose(reader.readInt(), reader.readLong());
             case 56 -> new ReportTimeout(reader.readInt());
-            case 57 -> new ReportActivity(new ClientActivity(reader.readLong(), reader.readLong(), reader.readLong()));
+            case 57 -> ReportActivity.read(reader);
             case 58 -> new ReportPageUnload(reader.readInt(), reader.readLong());
             case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());
+            case 130 -> {
+                if (!(read(reader) instanceof Join join)) {
+                    throw reader.createTagError(Join.class);
+                }
+                yield new JoinStandby(join);
+            }
+            case 131 -> new Promote(reader.readInt());
+            case 132 ->
+                new ReportLiveness(
+                        reader.readInt(), reader.readEnum(Liveness.values()), reader.readInt(), reader.readInt());
             default -> throw reader.createTagError(GatewayMessage.class);
         };
     }

@@ -13,6 +13,7 @@ import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.model.WaitProgress;
 import io.fairbuzz.core.timing.RemoteReading;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -221,6 +222,28 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
+    /**
+     * Has the gateway ping the connection, and report its next frame or its timeout. Needs protocol version 5.
+     *
+     * @param question the open question, or 0
+     * @param superseded whether the client has joined anew, and may have abandoned this standby. Its timeouts then prove nothing
+     *     until its next frame
+     */
+    record Probe(int handle, int question, boolean superseded) implements PrimaryMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(130).writeNumber(handle).writeNumber(question).writeBoolean(superseded);
+        }
+    }
+
+    /** For every main connection of the room that has the prompt. Needs protocol version 5. */
+    record Progress(String roomId, WaitProgress progress) implements PrimaryMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(131).writeString(roomId).writeValue(progress);
+        }
+    }
+
     static PrimaryMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new Welcome(reader.readInt(), RoomSettings.read(reader), 0);
@@ -238,6 +261,8 @@ public sealed interface PrimaryMessage extends Encodable {
             case 47 -> Resume.read(reader, EarlierSessions.read(reader));
             case 57 -> new RequestPings();
             case 70 -> new Media(MediaAnnouncement.read(reader), reader.readList(BinaryReader::readInt));
+            case 130 -> new Probe(reader.readInt(), reader.readInt(), reader.readBoolean());
+            case 131 -> new Progress(reader.readString(), WaitProgress.read(reader));
             default -> throw reader.createTagError(PrimaryMessage.class);
         };
     }

@@ -52,6 +52,11 @@ public final class DelayEstimator {
         return baseMicros == Long.MAX_VALUE ? Timeouts.SLOW_LINK_MICROS : Math.max(lastMinMicros, previousMinMicros);
     }
 
+    /** Returns the shortest round trip, or that of a slow link without a sample. */
+    public long getBaseRoundTripMicros() {
+        return baseMicros == Long.MAX_VALUE ? Timeouts.SLOW_LINK_MICROS : baseMicros;
+    }
+
     /** The peak decays toward the base, so that a steady link has a steady prediction. */
     private long getPeakMicros(long now) {
         if (peakMicros <= baseMicros) {

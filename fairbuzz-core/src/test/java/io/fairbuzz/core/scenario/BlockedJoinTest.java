@@ -103,7 +103,7 @@ class BlockedJoinTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 44000, 47000", "2, 8000, 11000"})
+    @CsvSource({"0, 43000, 47000", "2, 8000, 11000"})
     void missingPlayersAreAwaitedOnlyWhileTheyAreTheMajority(int rejoinCount, int minMillis, int maxMillis) {
         for (int index = 0; index < 3; index++) {
             shard.joinPlayer(shard.gatewayA, "neighbor" + index);

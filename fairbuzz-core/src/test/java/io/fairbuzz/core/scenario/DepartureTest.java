@@ -3,6 +3,7 @@ package io.fairbuzz.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.gateway.PlayerSession;
+import io.fairbuzz.core.model.CloseEvidence;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -84,6 +85,16 @@ class DepartureTest {
     }
 
     @Test
+    void leaveBeforeAnyLaterRoundTripLeavesAWinner() {
+        other.pongDelayMillis = 200;
+        missing.session.onClosed(false);
+        shard.advanceMillis(100);
+        other.session.onClosed(true);
+
+        assertOutageIsPresumed();
+    }
+
+    @Test
     void leaveSoonAfterALossLeavesAWinner() {
         missing.session.onClosed(false);
         shard.advanceMillis(250);
@@ -114,7 +125,7 @@ class DepartureTest {
         other.session.onPlannedClose(false);
         shard.advanceMillis(500);
         shard.failOver();
-        shard.advanceMillis(8800);
+        shard.advanceMillis(8600);
         assertThat(shard.getJudgedRuling(1)).isNull();
 
         assertOtherWinsWithin(1000);
@@ -143,26 +154,25 @@ class DepartureTest {
     }
 
     @Test
-    void pageThatReloadsIntoAnOutageIsAwaitedUntilItsNextDeadline() {
+    void pageThatClosedLongBeforeTheOpeningIsNotAwaited() {
         missing.sendAnswer(400);
         shard.advanceMillis(100);
         other.session.onClosed(true);
         missing.session.onPlannedClose(false);
         shard.advanceMillis(12_000);
         shard.openQuestion(2, 5000);
-        shard.advanceMillis(5000);
-        assertThat(shard.getJudgedRuling(2)).isNull();
-        shard.advanceMillis(3100);
+        shard.advanceMillis(100);
+
         assertThat(shard.getJudgedRuling(2)).isNotNull();
     }
 
     @Test
-    void lossAfterADepartureStopsTheWait() {
+    void lossOfTheLastClientIsPresumedToBeAnOutage() {
         other.session.onClosed(true);
         shard.advanceMillis(50);
         missing.session.onClosed(false);
 
-        assertWaitHasStopped();
+        assertOutageIsPresumed();
     }
 
     @Test
@@ -178,39 +188,73 @@ class DepartureTest {
     }
 
     @Test
-    void normalCloseDuringTheStopOfAProxyExplainsNothing() {
+    void normalCloseJustAfterALossLeavesAPresumedOutage() {
         missing.session.onClosed(false);
         shard.advanceMillis(300);
         other.session.onNormalClose();
 
-        assertWaitHasStopped();
+        assertOutageIsPresumed();
     }
 
     @Test
-    void leaveDuringAStallOfTheDownlinkExplainsNothing() {
+    void leaveDuringAStallOfTheDownlinkLeavesAPresumedOutage() {
         missing.session.onClosed(false);
         other.silent = true;
         shard.advanceMillis(3000);
         other.session.onClosed(true);
 
-        assertWaitHasStopped();
+        assertOutageIsPresumed();
     }
 
     @ParameterizedTest
     @MethodSource("listDepartures")
-    void departureBeforeItsOwnSilenceIsDetectedExplainsNothing(Consumer<PlayerSession> departure) {
+    void departureBeforeItsOwnSilenceIsDetectedLeavesAPresumedOutage(Consumer<PlayerSession> departure) {
         missing.silent = true;
         other.silent = true;
         shard.advanceMillis(1000);
         departure.accept(other.session);
 
-        assertWaitHasStopped();
+        assertOutageIsPresumed();
+    }
+
+    @Test
+    void lastClientThatFallsSilentIsPresumedToBeInAnOutage() {
+        other.session.onClosed(true);
+        shard.advanceMillis(100);
+        missing.silent = true;
+
+        assertOutageIsPresumed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 6})
+    void lateFailoversAfterTheLastDepartureLeaveAWinner(int failoverCount) {
+        missing.session.onClosed(false);
+        shard.advanceMillis(500);
+        other.session.onClosed(true);
+        shard.advanceMillis(28_000);
+        for (int index = 0; index < failoverCount; index++) {
+            shard.advanceMillis(12_000);
+            shard.failOver();
+        }
+
+        assertOtherWinsWithin(100);
     }
 
     private void assertOtherWinsWithin(int durationMillis) {
         shard.advanceMillis(durationMillis);
         assertThat(shard.getJudgedRuling(1)).isNotNull();
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
+    }
+
+    private void assertOutageIsPresumed() {
+        shard.advanceMillis(39_000);
+        assertThat(shard.getJudgedRuling(1)).isNull();
+        assertOtherWinsWithin(5000);
+        var header = shard.getJudgedRuling(1).header();
+        assertThat(header.summary().closeReason()).isEqualTo(CloseEvidence.Reason.UNCONFIRMED);
+        assertThat(header.summary().winnerVerified()).isFalse();
+        assertThat(header.evidence().missingCount()).isPositive();
     }
 
     private void assertWaitHasStopped() {

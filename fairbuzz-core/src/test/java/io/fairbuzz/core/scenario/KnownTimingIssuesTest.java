@@ -150,33 +150,6 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(slower.ruling).isNotNull());
     }
 
-    /** The server observes the same as during the stall of a proxy. */
-    @Test
-    void questionHasAWinnerIfTheLastConnectionOfTheShardFallsSilent() {
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        slower.session.onClosed(true);
-        shard.advanceMillis(100);
-        player.silent = true;
-        shard.advanceMillis(64_000);
-
-        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
-        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
-    }
-
-    /** Without a round trip after the loss, the server observes the same as during a stall of the downlink. */
-    @Test
-    void questionHasAWinnerIfTheOthersLeaveJustAfterALoss() {
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        slower.pongDelayMillis = 200;
-        player.session.onClosed(false);
-        shard.advanceMillis(100);
-        slower.session.onClosed(true);
-        shard.advanceMillis(64_000);
-
-        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
-        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
-    }
-
     /** No connection remains that could show the outage. */
     @Test
     void lostPlayerIsAwaitedDuringAnOutageOfFiftySecondsAfterTheLastDeparture() {
@@ -187,39 +160,6 @@ class KnownTimingIssuesTest {
         shard.advanceMillis(50_000);
 
         expectFailure(() -> assertThat(shard.getJudgedRuling(1)).isNull());
-    }
-
-    /** The margin before the wall-time limit covers one restart of the wait. */
-    @Test
-    void questionHasAWinnerAfterTwoFailoversLateInAPresumedOutage() {
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        player.session.onClosed(false);
-        shard.advanceMillis(500);
-        slower.session.onClosed(true);
-        shard.advanceMillis(40_000);
-        shard.failOver();
-        shard.advanceMillis(12_000);
-        shard.failOver();
-        shard.advanceMillis(20_000);
-        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
-
-        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
-    }
-
-    /** The new primary cannot know that the player had the prompt before the failover. */
-    @Test
-    void slowLeadingAnswerWinsAfterAFailoverLateInALongWindow() {
-        TestConnection leading = shard.joinPlayer(shard.gatewayB, "leading");
-        shard.openQuestion(1, 75_000);
-        shard.runAfter(60_000, () -> leading.sendAnswer(60_000));
-        shard.advanceMillis(66_000);
-        shard.gatewayA.paused = true;
-        shard.failOver();
-        shard.joinPlayer(shard.gatewayB, "player");
-        shard.advanceMillis(85_000);
-        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
-
-        expectFailure(() -> assertThat(winnerId).isEqualTo("leading"));
     }
 
     private TestConnection openQuestionWithSlowerAnswer() {

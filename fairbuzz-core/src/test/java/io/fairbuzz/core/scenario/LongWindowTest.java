@@ -2,23 +2,38 @@ package io.fairbuzz.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.model.CloseEvidence;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A fault late in a long answer window restarts waits that the wall-time limit does not cover. */
+/** A fault late in a long answer window restarts waits, and the wall-time limit covers one such restart. */
 class LongWindowTest {
     final ShardFixture shard = new ShardFixture();
     final TestConnection leading = shard.joinPlayer(shard.gatewayB, "leading");
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void undecidedPlayerLeavesAWinner(boolean failsOver) {
-        rejoinAfterFault(300, failsOver);
-        shard.advanceMillis(100_000);
+    @CsvSource({"false, 300", "true, 300", "false, 60000", "true, 60000"})
+    void undecidedPlayerLeavesAWinner(boolean failsOver, int leadingMillis) {
+        rejoinAfterFault(leadingMillis, failsOver);
+        shard.advanceMillis(75_000);
+        assertThat(leading.ruling).isNull();
+        shard.advanceMillis(5000);
 
-        KnownTimingIssuesTest.expectFailure(
-                () -> assertThat(leading.frames).endsWith("ruling 1 winner=leading RANKED"));
+        assertThat(leading.frames).endsWith("ruling 1 winner=leading RANKED");
+    }
+
+    @Test
+    void repeatedFailoversEndAtTheLimit() {
+        rejoinAfterFault(300, true).session.onClosed(false);
+        long elapsedMillis = 69_000;
+        for (; leading.ruling == null && elapsedMillis < 300_000; elapsedMillis += 7200) {
+            shard.failOver();
+            shard.advanceMillis(7200);
+        }
+
+        assertThat(elapsedMillis).isBetween(172_800L, 185_000L);
+        assertThat(leading.ruling.summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
     }
 
     @ParameterizedTest

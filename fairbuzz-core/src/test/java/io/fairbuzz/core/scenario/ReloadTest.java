@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A page that closes is awaited only until its ordinary deadline, and its successor times from its first prompt. */
+/** A page that closes is awaited for one reload, and its successor times from its first prompt. */
 class ReloadTest {
     final ShardFixture shard = new ShardFixture();
     final TestConnection page = shard.joinPlayer(shard.gatewayA, "player");
@@ -20,14 +20,14 @@ class ReloadTest {
     }
 
     @Test
-    void closedPageIsAwaitedUntilTheCutoffPlusItsAllowance() {
+    void closedPageIsAwaitedForTwoSecondsAndItsRoundTrips() {
         page.session.onPlannedClose(false);
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
         other.sendAnswer(300);
-        shard.advanceMillis(1290);
+        shard.advanceMillis(1690);
         assertThat(other.ruling).isNull();
-        shard.advanceMillis(40);
+        shard.advanceMillis(150);
         assertThat(other.ruling).isNotNull();
     }
 
@@ -86,7 +86,7 @@ class ReloadTest {
             shard.joinPlayer(shard.gatewayA, "neighbor1").session.onGoingAway();
             shard.joinPlayer(shard.gatewayA, "neighbor2").session.onGoingAway();
         }
-        shard.advanceMillis(resetsEveryConnection ? 50_000 : 14_000);
+        shard.advanceMillis(resetsEveryConnection ? 39_000 : 14_000);
         TestConnection reloaded = joinSession("session-2");
         shard.advanceMillis(200);
         assertThat(shard.getJudgedRuling(1)).isNull();
@@ -131,7 +131,6 @@ class ReloadTest {
         shard.advanceMillis(200);
     }
 
-    /** Expected to fail: the primary observes the same as in the outage of a proxy. */
     @Test
     void resetOfTheLastConnectionAfterAnUnloadLeavesAWinner() {
         page.session.onPageUnloaded();
@@ -143,7 +142,8 @@ class ReloadTest {
         shard.advanceMillis(70_000);
 
         String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
-        KnownTimingIssuesTest.expectFailure(() -> assertThat(winnerId).isNotNull());
+        assertThat(winnerId).isEqualTo("other");
+        assertThat(shard.getJudgedRuling(1).header().summary().winnerVerified()).isFalse();
     }
 
     @Test

@@ -20,7 +20,9 @@ import io.fairbuzz.core.primary.ShardReplica;
 import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.stream.ReplicaPacket;
+import io.fairbuzz.core.stream.SessionIdentity;
 import io.fairbuzz.core.timing.SilenceMonitor;
+import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,6 +155,14 @@ final class ShardFixture implements ReplicaEnvironment {
     TestConnection joinPlayer(TestGateway gateway, String playerId, String sessionId) {
         var connection = new TestConnection(this);
         connection.session = gateway.core.joinPlayer(connection, ROOM, playerId, sessionId);
+        advanceMillis(5);
+        return connection;
+    }
+
+    TestConnection joinStandby(TestGateway gateway, String playerId) {
+        var connection = new TestConnection(this);
+        connection.session = gateway.core.joinStandby(
+                connection, SessionIdentity.ofPlayer(ROOM, playerId, "session-1"), Timeouts.NEVER);
         advanceMillis(5);
         return connection;
     }

@@ -10,12 +10,14 @@ import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.model.WaitProgress;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Records the frames other than pings as text, and answers pings unless it is silent. */
 final class TestConnection implements PlayerConnection {
     final List<String> frames = new ArrayList<>();
+    final List<WaitProgress> progress = new ArrayList<>();
     PlayerSession session;
     SharedPrompt prompt;
     long elapsedMicros;
@@ -126,6 +128,11 @@ final class TestConnection implements PlayerConnection {
     @Override
     public void sendOutcome(OutcomeNotice notice) {
         frames.add("outcome " + notice.question() + " count=" + notice.judgementCount());
+    }
+
+    @Override
+    public void sendProgress(WaitProgress update) {
+        progress.add(update);
     }
 
     @Override

@@ -43,13 +43,13 @@ public final class ClientPort implements AutoCloseable {
             throws IOException {
         List<GatewayDriver> drivers = new CopyOnWriteArrayList<>();
         SilenceMonitor silenceMonitor = router.getSilenceMonitor();
+        silenceMonitor.setStandbyEnabled(endpoints.isStandbyEnabled());
         PlayerMover mover = new PlayerMover(GatewayEventLoop::getNowMicros);
-        SocketServer server = new SocketServer(
-                options, HANDSHAKE_TIMEOUT, Epoll.isAvailable(), silenceMonitor.getHandshakes(), loop -> {
-                    GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, mover, silenceMonitor);
-                    drivers.add(driver);
-                    return driver;
-                });
+        SocketServer server = new SocketServer(options, HANDSHAKE_TIMEOUT, Epoll.isAvailable(), loop -> {
+            GatewayDriver driver = new GatewayDriver(loop, router, security, endpoints, mover, silenceMonitor);
+            drivers.add(driver);
+            return driver;
+        });
         silenceMonitor.setConnectionLimitCondition(server::isFullOfPlayers);
         FunctionTimer.builder(
                         "fairbuzz.gateway.pauses",

@@ -1,6 +1,5 @@
 package io.fairbuzz.server.gateway;
 
-import io.fairbuzz.core.timing.PendingHandshakes;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.Counter;
@@ -32,7 +31,7 @@ final class ConnectionAdmission {
     private final int maxProtectedCount;
     private final int maxProtectedCountWithReserve;
     private final int maxPlayerCount;
-    private final PendingHandshakes handshakes;
+
     private final MeterRegistry meterRegistry;
     private final Counter rejections;
     private final Counter evictions;
@@ -55,9 +54,8 @@ final class ConnectionAdmission {
     private volatile boolean reserveExhausted;
     private volatile long refusingUntilMicros = Long.MIN_VALUE;
 
-    ConnectionAdmission(
-            int maxConnectionCount, MemoryLimits limits, PendingHandshakes handshakes, MeterRegistry meterRegistry) {
-        this.handshakes = handshakes;
+    ConnectionAdmission(int maxConnectionCount, MemoryLimits limits, MeterRegistry meterRegistry) {
+
         this.unsentFrames = new ConnectionBudget("player_frames", limits.playerFrameBytes(), meterRegistry);
         this.maxConnectionCount = maxConnectionCount;
         this.evictionThreshold = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 100);
@@ -100,7 +98,6 @@ final class ConnectionAdmission {
         channel.closeFuture().addListener(_ -> {
             connectionCount.decrementAndGet();
             removeEvictable(channel);
-            handshakes.recordClose(channel, GatewayEventLoop.getNowMicros());
         });
         return true;
     }
@@ -108,12 +105,6 @@ final class ConnectionAdmission {
     /** Called once an admitted {@code channel} has its event loop, without which it cannot be closed. */
     synchronized void addEvictable(Channel channel) {
         evictableChannels.add(channel);
-        handshakes.recordAcceptance(channel, GatewayEventLoop.getNowMicros());
-    }
-
-    /** Called when {@code channel} has sent a request other than a player's handshake. */
-    void registerHttpClient(Channel channel) {
-        handshakes.recordCompletion(channel);
     }
 
     /** Called when {@code channel} has shown an API key. */
@@ -141,7 +132,7 @@ final class ConnectionAdmission {
         if (role == ConnectionRole.PLAYER && !checkPlayerCapacity()) {
             return false;
         }
-        handshakes.recordCompletion(joining.channel);
+
         hosts.remove(joining.channel); // A proxy may reuse a host's connection.
         updateOccupancy();
         if (freeSlotCount <= 0 && !makeRoom(role)) {

@@ -1,6 +1,5 @@
 package io.fairbuzz.server.gateway;
 
-import io.fairbuzz.core.timing.PendingHandshakes;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.fairbuzz.server.metrics.RoundStages;
@@ -57,10 +56,9 @@ final class SocketServer implements AutoCloseable {
             ClientPortOptions options,
             Duration handshakeTimeout,
             boolean useEpoll,
-            PendingHandshakes handshakes,
             Function<GatewayEventLoop, PlayerService> serviceFactory)
             throws IOException {
-        this(options, MemoryLimits.DEFAULT, handshakeTimeout, useEpoll, handshakes, serviceFactory);
+        this(options, MemoryLimits.DEFAULT, handshakeTimeout, useEpoll, serviceFactory);
     }
 
     SocketServer(
@@ -68,10 +66,9 @@ final class SocketServer implements AutoCloseable {
             MemoryLimits limits,
             Duration handshakeTimeout,
             boolean useEpoll,
-            PendingHandshakes handshakes,
             Function<GatewayEventLoop, PlayerService> serviceFactory)
             throws IOException {
-        admission = new ConnectionAdmission(options.maxConnectionCount(), limits, handshakes, options.meterRegistry());
+        admission = new ConnectionAdmission(options.maxConnectionCount(), limits, options.meterRegistry());
         anonymousInput = new ConnectionBudget("anonymous_input", limits.anonymousInputBytes(), options.meterRegistry());
         eventLoops = createEventLoops(
                 options.eventLoopCount(), useEpoll, new RoundStages(options.meterRegistry()), admission);

@@ -88,7 +88,6 @@ final class UpgradeHandler extends ChannelInboundHandlerAdapter {
             }
             if (!hasHttpHandlers) {
                 hasHttpHandlers = true;
-                admission.registerHttpClient(context.channel());
                 httpInitializer.accept(context.pipeline());
             }
         }

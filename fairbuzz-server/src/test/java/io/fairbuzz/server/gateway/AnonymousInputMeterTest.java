@@ -2,7 +2,6 @@ package io.fairbuzz.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fairbuzz.core.timing.PendingHandshakes;
 import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
@@ -15,8 +14,7 @@ import org.junit.jupiter.api.Test;
 class AnonymousInputMeterTest {
     private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
     private final ConnectionBudget budget = new ConnectionBudget("input", 100_000, meters);
-    private final ConnectionAdmission admission =
-            new ConnectionAdmission(100, MemoryLimits.DEFAULT, new PendingHandshakes(), meters);
+    private final ConnectionAdmission admission = new ConnectionAdmission(100, MemoryLimits.DEFAULT, meters);
 
     @Test
     void closesTheOldestAnonymousConnectionWithALargeHead() {

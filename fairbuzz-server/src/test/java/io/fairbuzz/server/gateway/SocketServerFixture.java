@@ -3,7 +3,6 @@ package io.fairbuzz.server.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fairbuzz.core.timing.PendingHandshakes;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ServerMessage;
 import io.fairbuzz.server.auth.Access;
@@ -48,8 +47,6 @@ abstract class SocketServerFixture {
 
     /** By connection, the first iteration of the loop in which it was counted. Confined to the loop. */
     final List<Integer> acceptIterations = new ArrayList<>();
-
-    final PendingHandshakes handshakes = new PendingHandshakes();
 
     final List<GatewayEventLoop> loops = new ArrayList<>();
 
@@ -110,7 +107,7 @@ abstract class SocketServerFixture {
                 useTls ? TestTls::getServerContext : null,
                 SocketServerFixture::addHttpHandler,
                 meters);
-        server = new SocketServer(options, limits, handshakeTimeout, useEpoll, handshakes, eventLoop -> {
+        server = new SocketServer(options, limits, handshakeTimeout, useEpoll, eventLoop -> {
             loop = eventLoop;
             loops.add(eventLoop);
             return new RecordingService();

@@ -1,10 +1,13 @@
-package io.fairbuzz.core.timing;
+package io.fairbuzz.core.wait;
+
+import io.fairbuzz.core.timing.PathClock;
+import io.fairbuzz.core.timing.Timeouts;
 
 /**
  * Keeps a wait from ending in an outage that no node has detected yet: the wait ends only once some client has completed a
  * round trip after it. Pings are requested in advance, so that this adds little time.
  */
-public final class PathConfirmation {
+final class PathConfirmation {
     private static final long PING_LEAD_MICROS = Timeouts.SLOW_LINK_MICROS;
     private static final long CHECK_INTERVAL_MICROS = 25_000;
 
@@ -13,32 +16,25 @@ public final class PathConfirmation {
     private long requestedUntil = Long.MIN_VALUE;
 
     /** {@code clock} measures the waits. */
-    public PathConfirmation(PathClock clock, long now) {
+    PathConfirmation(PathClock clock, long now) {
         this.clock = clock;
         this.confirmedAt = now;
     }
 
     /** Records that clients could reach the shard at {@code time}. */
-    public void recordConfirmation(long time) {
+    void recordConfirmation(long time) {
         confirmedAt = Math.max(confirmedAt, time);
     }
 
-    public long getConfirmedAt() {
-        return confirmedAt;
-    }
-
     /** Returns whether a wait is about to end, and no round trip has just been completed. */
-    public boolean needsPings(long now) {
-        return confirmedAt < requestedUntil && now < requestedUntil + PING_LEAD_MICROS && isStale(now);
-    }
-
-    /** Returns false if a round trip has just been completed. */
-    public boolean isStale(long now) {
-        return now - confirmedAt > CHECK_INTERVAL_MICROS;
+    boolean needsPings(long now) {
+        return confirmedAt < requestedUntil
+                && now < requestedUntil + PING_LEAD_MICROS
+                && now - confirmedAt > CHECK_INTERVAL_MICROS;
     }
 
     /** Returns the time until the next check of a wait, or 0 if it has ended. {@code remainingMicros} is negative by the time since it ran out. */
-    public long checkWait(long remainingMicros, long now) {
+    long checkWait(long remainingMicros, long now) {
         if (remainingMicros > PING_LEAD_MICROS) {
             return remainingMicros - PING_LEAD_MICROS;
         }

@@ -1,0 +1,55 @@
+package io.fairbuzz.core.wait;
+
+import io.fairbuzz.core.model.Liveness;
+import io.fairbuzz.core.timing.Timeouts;
+
+/** What a gateway has reported about one connection. */
+public class ConnectionState {
+    /** Why a connection ends. */
+    public enum CloseCause {
+        /** No other cause was reported. */
+        RESET,
+        /** The gateway closed it for its silence. */
+        TIMEOUT,
+        /** The client has followed a move. */
+        MOVE,
+        SESSION_END,
+        /** The page was unloaded, perhaps for a reload. */
+        UNLOAD,
+        /** A close frame that a page or a proxy may have sent. */
+        AMBIGUOUS;
+
+        boolean mayEndSession() {
+            return this == SESSION_END || this == UNLOAD || this == AMBIGUOUS;
+        }
+    }
+
+    public final boolean joinedAsStandby;
+    public CloseCause closeCause = CloseCause.RESET;
+    /** The shortest recent round trip, or {@link Long#MAX_VALUE}. */
+    public long roundTripMicros = Long.MAX_VALUE;
+
+    boolean standby;
+    /** Whether the page's script has stopped although its path works. */
+    boolean away;
+    /** The question whose deadline has passed on this connection, or 0. */
+    int expiredQuestion;
+
+    Liveness liveness = Liveness.RESPONSIVE;
+    /** The question that was open at the probe which has timed out, or 0. */
+    int timedOutQuestion;
+
+    protected ConnectionState(boolean standby, boolean away) {
+        this.joinedAsStandby = standby;
+        this.standby = standby;
+        this.away = away;
+    }
+
+    public final boolean isStandby() {
+        return standby;
+    }
+
+    long getRoundTripMicros() {
+        return roundTripMicros == Long.MAX_VALUE ? Timeouts.SLOW_LINK_MICROS : roundTripMicros;
+    }
+}

@@ -1,0 +1,320 @@
+package io.fairbuzz.core.wait;
+
+import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.stream.GatewayStatus;
+import io.fairbuzz.core.timing.PathClock;
+import io.fairbuzz.core.timing.SilenceMonitor;
+import io.fairbuzz.core.timing.SilenceMonitor.Reception;
+import io.fairbuzz.core.timing.Timeouts;
+import io.fairbuzz.core.wait.ConnectionState.CloseCause;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Detects the faults that can keep a shard's disconnected players from joining: alarms, blocked joins and outages. */
+public final class ShardMonitor {
+    /** After a node fault, one in this many players without a standby may have gone. */
+    private static final int PLAYERS_PER_USUAL_DEPARTURE = 10;
+
+    /** The status of a gateway, whose node may hold a {@code replica} of the shard. */
+    public record StreamStatus(GatewayStatus status, boolean replica) {}
+
+    /**
+     * The state of the primary's node.
+     *
+     * @param monitor null if it is unknown what its gateways hear
+     */
+    public record LocalStatus(
+            @Nullable SilenceMonitor monitor,
+            boolean acceptingPlayers,
+            boolean hasAvailableReplica,
+            boolean peerUnresponsive) {}
+
+    /** Stops for every disturbance that any player may have met. It delays no ruling; it only excuses the delay of an answer. */
+    public final PathClock evidenceClock;
+
+    /** Stops while the primary is paused or its commits stall. */
+    final PathClock serviceClock;
+    /** Also stops while the primary's node takes no joins, and during an outage. */
+    final PathClock clock;
+    /** Also stops whenever no client is heard. */
+    final PathClock hearingClock;
+
+    final PathConfirmation confirmation;
+
+    /** The last time at which many connections were reset or silent. */
+    long alarmAt = Long.MIN_VALUE;
+    /** The last of those times at which they were reset. */
+    long massResetAt = Long.MIN_VALUE;
+    /** The last time at which another node was frozen or cut off. */
+    long peerUnresponsiveAt = Long.MIN_VALUE;
+    /** The last time at which no client was heard although the last one had not departed. */
+    long lastClientSilentAt = Long.MIN_VALUE;
+
+    /** When each player's main connection was reset, within {@link Timeouts#MASS_DISCONNECT_MICROS} of the latest. Oldest first. */
+    private final SequencedMap<PlayerWait<?>, Long> resetTimesByPlayer = new LinkedHashMap<>();
+    /** Those of them who are not yet members of a mass reset. */
+    private final SequencedSet<PlayerWait<?>> unmarkedResets = new LinkedHashSet<>();
+    /** The players who have had no connection since a node fault. */
+    private final Set<PlayerWait<?>> missingPlayers = new HashSet<>();
+
+    private final boolean followsDeparture;
+
+    /** The seated players who are not away. */
+    private int presentPlayerCount;
+
+    private int connectionCount;
+    private int standbyJoinCount;
+    private long checkedAt;
+    // The last round trip and the last loss of a client, on this node or any node with a connection of the shard.
+    private long heardAt;
+    private long lostAt = Long.MIN_VALUE;
+    /** The last event that no single player can cause. If no client has been heard since, there is an outage. */
+    private long outageSignAt = Long.MIN_VALUE;
+
+    private @Nullable PlayerWait<?> lastLostPlayer;
+    private long lastLostPlayerAt = Long.MIN_VALUE;
+    private boolean departed;
+    /** When several players last owed a replica's node a reply. */
+    private long replicaSilentAt = Long.MIN_VALUE;
+    /** The last such time after the loss of a player, unless a replica's node has heard a client since. */
+    private long replicasStalledAt = Long.MIN_VALUE;
+
+    private long nodeFaultAt = Long.MIN_VALUE / 2;
+    /** The missing players who have returned on a new connection since {@link #nodeFaultAt}. */
+    private int returnedCount;
+
+    private long joinsBlockedAt = Long.MIN_VALUE;
+
+    /** A new primary follows a failover that ends at {@code now}. See {@link #haveClientsDeparted} for {@code followsDeparture}. */
+    public ShardMonitor(PathClock serviceClock, boolean followsDeparture, long now) {
+        this.serviceClock = serviceClock;
+        this.clock = new PathClock(serviceClock);
+        this.hearingClock = new PathClock(clock);
+        this.evidenceClock = new PathClock(serviceClock);
+        this.confirmation = new PathConfirmation(clock, now);
+        this.followsDeparture = followsDeparture;
+        this.departed = followsDeparture;
+        this.checkedAt = now;
+        this.heardAt = now;
+        serviceClock.recordDisturbance(now - Timeouts.ASSUMED_FAILOVER_MICROS, now);
+    }
+
+    public void addPresentPlayers(int count) {
+        presentPlayerCount += count;
+    }
+
+    /** Records a node's {@link SilenceMonitor#getHeardAt} and {@link SilenceMonitor#getLostAt}, on this clock. */
+    public void recordActivity(long clientHeardAt, long clientLostAt) {
+        heardAt = Math.max(heardAt, clientHeardAt);
+        lostAt = Math.max(lostAt, clientLostAt);
+        confirmation.recordConfirmation(clientHeardAt);
+    }
+
+    /** Returns whether clients are to be pinged, because a timeout is about to end. */
+    public boolean needsPings(long now) {
+        return confirmation.needsPings(now);
+    }
+
+    /** Returns whether players are present and no client is heard, without any sign of an outage. */
+    public boolean haveClientsDeparted() {
+        return departed;
+    }
+
+    /** Call when the seat of {@code wait} is released, so that its player cannot count twice toward an alarm. */
+    public void removePlayer(PlayerWait<?> wait) {
+        withdrawReset(wait);
+        setMissing(wait, false);
+    }
+
+    /** Records the time since the last call on the clocks. {@code streams} omits the stalled ones. */
+    public void checkEndpoints(List<StreamStatus> streams, LocalStatus node, long now) {
+        SilenceMonitor local = node.monitor();
+        // A draining node hands over only between questions, so it must not stop their waits while others take its
+        // joins. A connection limit is no fault, and can last for a whole event.
+        boolean replaced = local != null && local.isDraining() && node.hasAvailableReplica();
+        boolean redirectingJoins = local != null
+                && local.isAtConnectionLimit()
+                && streams.stream().anyMatch(stream -> isAccepting(stream.status()));
+        if (!node.acceptingPlayers()
+                || !(local == null || local.isAcceptingJoins(now) || replaced || redirectingJoins)) {
+            clock.recordDisturbance(checkedAt, now);
+            evidenceClock.recordDisturbance(checkedAt, now);
+        }
+        boolean clientHeard = false;
+        boolean replicaHearing = false;
+        if (local != null) {
+            recordActivity(local.getHeardAt(), local.getLostAt());
+            replicaHearing = recordReception(local.getReception(), true, now);
+            clientHeard = replicaHearing && (replaced || !local.isDraining());
+        }
+        boolean nodeHearing = replicaHearing;
+        for (StreamStatus stream : streams) {
+            GatewayStatus status = stream.status();
+            boolean hearing = recordReception(status.reception(), stream.replica(), now);
+            clientHeard |= hearing && isAccepting(status);
+            nodeHearing |= hearing;
+            replicaHearing |= hearing && stream.replica();
+            if (status.delayingJoins()
+                    || status.delayingPrompts()
+                    || status.reception().isAlarm()) {
+                evidenceClock.recordDisturbance(status.delayingJoins() ? checkedAt : now, now);
+            }
+        }
+        checkReplicas(replicaHearing, now);
+        checkOutage(clientHeard, nodeHearing, now);
+        checkJoins(node.peerUnresponsive(), now);
+        checkedAt = now;
+    }
+
+    void recordJoin(PlayerWait<?> wait, ConnectionState connection, boolean replayed) {
+        connectionCount++;
+        standbyJoinCount += connection.joinedAsStandby ? 1 : 0;
+        returnedCount += !replayed && missingPlayers.contains(wait) ? 1 : 0;
+        setMissing(wait, false);
+    }
+
+    void recordDetach(ConnectionState connection) {
+        connectionCount--;
+        standbyJoinCount -= connection.joinedAsStandby ? 1 : 0;
+    }
+
+    /** Records that {@code wait} has no main connection any more. */
+    void recordDisconnect(PlayerWait<?> wait, CloseCause cause, long now) {
+        if (!cause.mayEndSession()) {
+            outageSignAt = wait.equals(lastLostPlayer) ? outageSignAt : Math.max(outageSignAt, lastLostPlayerAt);
+            lastLostPlayer = wait;
+            lastLostPlayerAt = now;
+        }
+        if (cause != CloseCause.RESET && cause != CloseCause.AMBIGUOUS) {
+            return;
+        }
+        resetTimesByPlayer.putLast(wait, now);
+        unmarkedResets.add(wait);
+        while (resetTimesByPlayer.firstEntry().getValue() < now - Timeouts.MASS_DISCONNECT_MICROS) {
+            unmarkedResets.remove(resetTimesByPlayer.pollFirstEntry().getKey());
+        }
+        if (resetTimesByPlayer.size() >= SilenceMonitor.getAlarmThreshold(presentPlayerCount)) {
+            alarmAt = now;
+            outageSignAt = now;
+            massResetAt = now;
+            evidenceClock.recordDisturbance(now, now);
+            markMassReset(now);
+        } else if (connectionCount == 0 && cause == CloseCause.RESET) {
+            alarmAt = now;
+        }
+    }
+
+    /** Call if a new session shows that the close was a reload. */
+    void withdrawReset(PlayerWait<?> wait) {
+        resetTimesByPlayer.remove(wait);
+        unmarkedResets.remove(wait);
+        wait.massReset = false;
+    }
+
+    void recordNodeFault(long now) {
+        outageSignAt = now;
+        recordMissingConnections(now);
+    }
+
+    void recordInheritedSeat(long now) {
+        outageSignAt = followsDeparture ? outageSignAt : Math.max(outageSignAt, now);
+        recordMissingConnections(now);
+    }
+
+    void setMissing(PlayerWait<?> wait, boolean missing) {
+        if (missing) {
+            missingPlayers.add(wait);
+        } else if (!missingPlayers.isEmpty()) {
+            missingPlayers.remove(wait);
+        }
+    }
+
+    /** Returns the last time at which a join of {@code wait} may have been blocked, or {@code Long.MIN_VALUE}. */
+    long findBlockedTime(PlayerWait<?> wait) {
+        return missingPlayers.contains(wait) ? joinsBlockedAt : Long.MIN_VALUE;
+    }
+
+    private void recordMissingConnections(long now) {
+        if (now - nodeFaultAt > Timeouts.REJOIN_MICROS) {
+            nodeFaultAt = now;
+            returnedCount = 0;
+        }
+    }
+
+    /** A proxy has sent the close frames of a mass reset. */
+    private void markMassReset(long now) {
+        while (!unmarkedResets.isEmpty()) {
+            PlayerWait<?> member = unmarkedResets.removeFirst();
+            member.massReset = true;
+            if (member.cause == PlayerWait.Cause.CLOSED) {
+                member.cause = PlayerWait.Cause.LOST;
+                member.probeDue = true;
+                member.timer.scheduleNoLaterThan(now);
+            }
+        }
+    }
+
+    /** Returns whether the node hears clients. */
+    private boolean recordReception(Reception reception, boolean replica, long now) {
+        alarmAt = reception.isAlarm() ? now : alarmAt;
+        if (reception == Reception.NONE) {
+            outageSignAt = now;
+            replicaSilentAt = replica ? now : replicaSilentAt;
+        }
+        return reception == Reception.NORMAL || reception == Reception.PARTIAL;
+    }
+
+    /** A welcome may name no other endpoint than the replicas, so their stall is an outage even if another node hears clients. */
+    private void checkReplicas(boolean hearing, long now) {
+        if (hearing) {
+            replicasStalledAt = Long.MIN_VALUE;
+        } else if (replicaSilentAt > now - Timeouts.SLOW_LINK_MICROS
+                && lastLostPlayerAt > now - 2 * Timeouts.RECONNECT_ALLOWANCE_MICROS) {
+            replicasStalledAt = now;
+        }
+        if (replicasStalledAt > now - Timeouts.WALL_TIME_LIMIT_MICROS) {
+            clock.recordDisturbance(checkedAt, now);
+        }
+    }
+
+    private void checkOutage(boolean clientHeard, boolean nodeHearing, long now) {
+        boolean unheard = !clientHeard && presentPlayerCount > 0;
+        // A node that still hears clients but takes no joins is at fault too.
+        boolean outage = unheard && (outageSignAt >= heardAt || nodeHearing);
+        long unheardSince = Math.min(checkedAt, heardAt);
+        if (unheard) {
+            evidenceClock.recordDisturbance(checkedAt, now);
+            hearingClock.recordDisturbance(unheardSince, now);
+            lastClientSilentAt = outage || lostAt >= heardAt ? now : lastClientSilentAt;
+        }
+        if (outage) {
+            clock.recordDisturbance(unheardSince, now);
+        } else if (!clientHeard) {
+            confirmation.recordConfirmation(now); // No round trip will be reported.
+        }
+        departed = unheard && !outage;
+    }
+
+    /**
+     * No running node sees a blocked join. Its signs are an unresponsive node, to which a proxy may pass it, or that most
+     * of a fault's players are still missing, as when their surge overloads a proxy.
+     */
+    private void checkJoins(boolean peerUnresponsive, long now) {
+        peerUnresponsiveAt = peerUnresponsive ? now : peerUnresponsiveAt;
+        int usualCount = 1 + Math.max(0, presentPlayerCount - standbyJoinCount) / PLAYERS_PER_USUAL_DEPARTURE;
+        if (now - nodeFaultAt < Timeouts.MAX_PRESUMED_FAULT_MICROS
+                && (peerUnresponsive || missingPlayers.size() > Math.max(usualCount, returnedCount))) {
+            joinsBlockedAt = now;
+        }
+    }
+
+    private static boolean isAccepting(GatewayStatus status) {
+        return !status.delayingJoins() && status.joinRefusal() != DisconnectReason.DRAINING;
+    }
+}

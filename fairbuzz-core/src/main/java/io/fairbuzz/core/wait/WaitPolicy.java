@@ -1,0 +1,334 @@
+package io.fairbuzz.core.wait;
+
+import io.fairbuzz.core.model.Liveness;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.timing.Timeouts;
+import io.fairbuzz.core.wait.ConnectionState.CloseCause;
+import io.fairbuzz.core.wait.PlayerWait.Cause;
+
+/**
+ * Decides for how long one room awaits each player. With the default settings:
+ *
+ * <pre>
+ * State       The player's connections              Awaited
+ * connected   a main connection is responsive       until the gateway reports its deadline
+ * silent      none is; all are probed               until every probe has timed out (2 s), or without a standby until the close
+ * CLOSED      ended by the page                     2 s + 15 round trips; 7.3 s if a proxy or a client without a standby may rejoin
+ * LOST        reset, or closed without that verdict 8.2 s; 16.4 s in a mass reset; 4.6 s once the standby's probe has timed out
+ * NODE_FAULT  ended with their gateway or primary   as LOST, and for 4.6 s after joins have ceased to look blocked
+ * away        none of the above                     not at all
+ * </pre>
+ *
+ * <p>Gateways time the probes, because only they know how far they have read their sockets. The other timeouts run on the
+ * {@link ShardMonitor}'s clock, end only after some client has completed a later round trip, and are extended by a presumed
+ * fault for at most {@link Timeouts#MAX_PRESUMED_FAULT_MICROS}. See journal/decisions/waiting-policy.md.
+ */
+public final class WaitPolicy {
+    /** A timeout whose clock has stopped just short of its end is checked at this interval. */
+    public static final long MIN_CHECK_INTERVAL_MICROS = 25_000;
+
+    /** A page load and a join take 7 round trips. The others cover a handoff of 2 s on a link of 80 ms. */
+    private static final int RELOAD_ROUND_TRIP_COUNT = 15;
+
+    private final RoomSettings settings;
+    private final ShardMonitor monitor;
+    /** Whether this node's operator lets clients have a standby. Otherwise one connection's probe is conclusive. */
+    private final boolean standbyEnabled;
+
+    private final long extensionMicros;
+    private final long reconnectMicros;
+
+    public WaitPolicy(RoomSettings settings, ShardMonitor monitor, boolean standbyEnabled) {
+        this.settings = settings;
+        this.monitor = monitor;
+        this.standbyEnabled = standbyEnabled;
+        this.extensionMicros = Timeouts.getReconnectExtensionMicros(settings.minAllowanceMicros());
+        this.reconnectMicros =
+                Math.max(Timeouts.RECONNECT_ALLOWANCE_MICROS + extensionMicros, settings.maxLinkDelayMicros());
+    }
+
+    /** Returns whether a timely answer to {@code question} may still arrive. */
+    public boolean isAwaited(PlayerWait<?> wait, int question) {
+        return (wait.running && wait.settledQuestion != question)
+                || (wait.hasAwaitedConnection(question) && !isUnreachable(wait, question));
+    }
+
+    /** Adds a spectator's connection, for which no rule applies. */
+    public static <C extends ConnectionState> void addSpectatorConnection(PlayerWait<C> wait, C connection) {
+        wait.connections.add(connection);
+    }
+
+    public static void removeSpectatorConnection(PlayerWait<?> wait) {
+        wait.connections.clear();
+    }
+
+    /** A {@code replayed} connection has stayed open since an earlier stream. */
+    public <C extends ConnectionState> void addConnection(
+            PlayerWait<C> wait, C connection, boolean startsSession, boolean replayed) {
+        recordPresumedFault(wait);
+        if (startsSession) {
+            wait.sessionHadStandby = false;
+            if (wait.cause == Cause.CLOSED || wait.massReset) {
+                monitor.withdrawReset(wait);
+            }
+        }
+        monitor.recordJoin(wait, connection, replayed);
+        wait.connections.add(connection);
+        wait.sessionHadStandby |= connection.standby;
+        wait.cutShort = false;
+        wait.probeDue = true;
+        wait.forgetEndedProbes();
+        if (!connection.standby) {
+            wait.cause = Cause.LOST;
+        }
+    }
+
+    /** Makes the standby {@code connection} the newest main connection. */
+    public <C extends ConnectionState> void promoteConnection(PlayerWait<C> wait, C connection) {
+        wait.connections.remove(connection);
+        wait.connections.add(connection);
+        connection.standby = false;
+        wait.cause = Cause.LOST;
+    }
+
+    /** Removes a connection whose client has left or has a newer one. */
+    public <C extends ConnectionState> void dropConnection(PlayerWait<C> wait, C connection, long now) {
+        wait.connections.remove(connection);
+        wait.disconnectedAt = now;
+        monitor.recordDetach(connection);
+    }
+
+    /** Removes a connection that the client may replace. With {@code nodeFault}, it ended with its gateway's stream. */
+    public <C extends ConnectionState> void endConnection(
+            PlayerWait<C> wait, C connection, boolean nodeFault, long now) {
+        CloseCause closeCause = connection.closeCause;
+        boolean replaced = closeCause == CloseCause.MOVE
+                && wait.connections.stream()
+                        .skip(wait.connections.indexOf(connection) + 1)
+                        .anyMatch(newer -> !newer.standby);
+        dropConnection(wait, connection, now);
+        boolean timedOut = closeCause == CloseCause.TIMEOUT && connection.liveness.isTimedOut();
+        if (timedOut && wait.connections.stream().noneMatch(other -> other.liveness == Liveness.RESPONSIVE)) {
+            wait.endedStandbyTimedOut |= connection.standby;
+            wait.endedTimeoutConfirmed |= connection.liveness == Liveness.TIMED_OUT;
+        }
+        wait.probeDue |= !connection.standby && !timedOut;
+        boolean spare = connection.standby && (wait.hasMainConnection() || wait.cause == Cause.CLOSED);
+        if (replaced || spare || connection.away || (timedOut && isUnreachable(wait, 0))) {
+            return;
+        }
+        int settledQuestion = wait.running ? 0 : connection.expiredQuestion;
+        if (closeCause.mayEndSession()) {
+            startTimeout(wait, Cause.CLOSED, computeReloadMicros(wait, connection), now);
+        } else {
+            boolean followsNodeFault = nodeFault || (wait.running && wait.cause == Cause.NODE_FAULT);
+            startTimeout(wait, followsNodeFault ? Cause.NODE_FAULT : Cause.LOST, reconnectMicros, now);
+        }
+        wait.settledQuestion = settledQuestion;
+        wait.rejoinExpected |= !timedOut;
+        if (nodeFault) {
+            monitor.recordNodeFault(now);
+        } else if (!wait.hasMainConnection()) {
+            monitor.recordDisconnect(wait, closeCause, now);
+        }
+    }
+
+    /** Starts the timeout of a seat whose connections an earlier primary had. */
+    public void inheritSeat(PlayerWait<?> wait, boolean sessionEnded, long now) {
+        startTimeout(wait, sessionEnded ? Cause.CLOSED : Cause.NODE_FAULT, reconnectMicros, now);
+        wait.rejoinExpected = true;
+        if (!sessionEnded) {
+            monitor.recordInheritedSeat(now);
+        }
+    }
+
+    /** Starts the timeout again after a refused join, which the client repeats. */
+    public void awaitRetry(PlayerWait<?> wait, long now) {
+        startTimeout(wait, Cause.LOST, reconnectMicros, now);
+        wait.rejoinExpected = true;
+        wait.probeDue = true;
+        wait.forgetEndedProbes();
+    }
+
+    /** {@code question} is that of the probe to which a timeout refers. */
+    public void recordLiveness(
+            PlayerWait<?> wait, ConnectionState connection, Liveness liveness, int question, long now) {
+        if (liveness == Liveness.RESPONSIVE) {
+            wait.forgetEndedProbes();
+            recordFrame(wait, Timeouts.NEVER);
+        } else if (connection.liveness == Liveness.RESPONSIVE) {
+            wait.probeDue = true;
+            wait.silentAt = now;
+        }
+        connection.liveness = liveness;
+        connection.timedOutQuestion = question;
+    }
+
+    /** Sets the question whose deadline has passed on {@code connection}; 0 withdraws that. */
+    public void recordExpiry(ConnectionState connection, int question) {
+        connection.expiredQuestion = question;
+    }
+
+    public void recordAway(ConnectionState connection, boolean away) {
+        connection.away = away;
+    }
+
+    /** Records a frame of {@code heardAt}. Its client has no answer that waits for a connection which had ended by then. */
+    public void recordFrame(PlayerWait<?> wait, long heardAt) {
+        wait.running &= wait.hasSessionEnded() || heardAt <= wait.startedAt;
+    }
+
+    /**
+     * Returns whether all connections are to be probed now, and records that they are.
+     *
+     * @param renewed whether earlier probes do not suffice, as after an opening
+     */
+    public boolean startProbes(PlayerWait<?> wait, boolean renewed, long now) {
+        boolean due = (wait.probeDue || renewed) && wait.isHedging() && isProbeConclusive(wait);
+        wait.probeDue = false;
+        if (due) {
+            wait.silentAt = now;
+            for (ConnectionState connection : wait.connections) {
+                connection.liveness = connection.liveness.isTimedOut() ? connection.liveness : Liveness.SILENT;
+            }
+        }
+        return due;
+    }
+
+    /**
+     * Ends the reconnect timeout if it is over, and returns the time of the next check.
+     *
+     * @param maxPresumedMicros the time from {@code now} after which no fault is presumed
+     */
+    public long checkTimeout(PlayerWait<?> wait, long maxPresumedMicros, long now) {
+        long delayMicros = 0;
+        if (wait.running) {
+            recordPresumedFault(wait);
+            delayMicros = computeCheckDelay(wait, computeReconnectMicros(wait, maxPresumedMicros, now), now);
+            wait.running = delayMicros > 0;
+        }
+        monitor.setMissing(
+                wait,
+                wait.running
+                        && wait.cause == Cause.NODE_FAULT
+                        && wait.connections.isEmpty()
+                        && !isUnreachable(wait, 0));
+        return wait.running ? now + delayMicros : Timeouts.NEVER;
+    }
+
+    /** Returns for how long a question awaits one player at most, over all reconnects, unless the service has a fault. */
+    public long getBudgetMicros(long cutoffMicros) {
+        return cutoffMicros + settings.maxLinkDelayMicros() + 2 * reconnectMicros;
+    }
+
+    /** Returns the time until the next check of the budget that counts from {@code since}, or 0 if it has ended. */
+    public long checkBudget(PlayerWait<?> wait, long budgetMicros, long since, long maxPresumedMicros, long now) {
+        long presumedMicros =
+                budgetMicros - monitor.hearingClock.getElapsedMicros(Math.max(since, wait.blockedAt), now);
+        long remainingMicros = budgetMicros - monitor.clock.getElapsedMicros(since, now);
+        return monitor.confirmation.checkWait(
+                limitPresumption(wait, remainingMicros, presumedMicros, maxPresumedMicros), now);
+    }
+
+    /** Like {@link #checkBudget}, for a player without any fault. */
+    public long checkShortestBudget(long budgetMicros, long since, long now) {
+        return monitor.confirmation.checkWait(budgetMicros - monitor.clock.getElapsedMicros(since, now), now);
+    }
+
+    /** Returns the rest of the time for which the seat is kept after a close that a proxy may have sent for a leave. */
+    public long computeLeaveMicros(PlayerWait<?> wait, long now) {
+        return reconnectMicros - monitor.serviceClock.getElapsedMicros(wait.disconnectedAt, now);
+    }
+
+    /** Estimates for how long an awaited player is still awaited if nothing changes. The cutoff is at {@code cutoffAt}. */
+    public long estimateRemainingMicros(PlayerWait<?> wait, long cutoffAt, long maxPresumedMicros, long now) {
+        long endAt = wait.running ? now + computeReconnectMicros(wait, maxPresumedMicros, now) : cutoffAt;
+        if (wait.hasAwaitedConnection(-1) && !wait.isHedging()) {
+            endAt = Math.max(endAt, cutoffAt + settings.maxLinkDelayMicros());
+        } else if (wait.hasAwaitedConnection(-1) && !isUnreachable(wait, 0)) {
+            long timeoutMicros = isProbeConclusive(wait)
+                    ? Timeouts.getProbeTimeoutMicros(settings, standbyEnabled)
+                    : settings.maxLinkDelayMicros() + reconnectMicros;
+            endAt = Math.max(endAt, wait.silentAt + timeoutMicros);
+        }
+        return Math.max(0, Math.max(endAt, cutoffAt) - now);
+    }
+
+    private boolean isProbeConclusive(PlayerWait<?> wait) {
+        return !standbyEnabled || wait.hasStandby();
+    }
+
+    private boolean isUnreachable(PlayerWait<?> wait, int question) {
+        return wait.hasTimedOutEverywhere(question) && isProbeConclusive(wait);
+    }
+
+    private long computeReloadMicros(PlayerWait<?> wait, ConnectionState connection) {
+        long maxMicros = Timeouts.RELOAD_MICROS + extensionMicros;
+        boolean scaled = connection.closeCause == CloseCause.SESSION_END
+                || (connection.closeCause == CloseCause.UNLOAD && (wait.sessionHadStandby || !standbyEnabled));
+        long scaledMicros =
+                2 * settings.minAllowanceMicros() + RELOAD_ROUND_TRIP_COUNT * connection.getRoundTripMicros();
+        return scaled ? Math.min(scaledMicros, maxMicros) : maxMicros;
+    }
+
+    /** A running timeout is never shortened. */
+    private void startTimeout(PlayerWait<?> wait, Cause cause, long timeoutMicros, long now) {
+        long runningMicros =
+                wait.running ? wait.timeoutMicros - monitor.clock.getElapsedMicros(wait.startedAt, now) : 0;
+        wait.rejoinExpected &= wait.running;
+        wait.massReset &= wait.running && cause != Cause.CLOSED;
+        wait.running = true;
+        wait.cause = cause;
+        wait.startedAt = now;
+        wait.timeoutMicros = Math.max(timeoutMicros, runningMicros);
+        wait.settledQuestion = 0;
+    }
+
+    private void recordPresumedFault(PlayerWait<?> wait) {
+        long faultAt = Math.max(monitor.alarmAt, monitor.findBlockedTime(wait));
+        if (wait.running && wait.connections.isEmpty() && faultAt > wait.startedAt) {
+            wait.blockedAt = faultAt;
+            wait.massReset |= wait.cause == Cause.CLOSED && monitor.massResetAt > wait.startedAt;
+        }
+    }
+
+    private long computeCheckDelay(PlayerWait<?> wait, long remainingMicros, long now) {
+        return !wait.rejoinExpected && isUnreachable(wait, 0)
+                ? 0
+                : monitor.confirmation.checkWait(remainingMicros, now);
+    }
+
+    /** Returns the rest of the running timeout, which is negative by the time since its end. */
+    private long computeReconnectMicros(PlayerWait<?> wait, long maxPresumedMicros, long now) {
+        long rejoinMicros = Timeouts.REJOIN_MICROS + extensionMicros;
+        long elapsedMicros = monitor.clock.getElapsedMicros(wait.startedAt, now);
+        boolean closed = wait.cause == Cause.CLOSED;
+        if (!closed && isUnreachable(wait, 0)) {
+            return rejoinMicros - elapsedMicros;
+        }
+        long timeoutMicros = wait.massReset ? 2 * reconnectMicros : wait.timeoutMicros;
+        if (closed && monitor.peerUnresponsiveAt >= wait.startedAt) {
+            timeoutMicros += reconnectMicros; // A proxy may pass the new page's first attempt to that node.
+        }
+        long presumedMicros = timeoutMicros - elapsedMicros;
+        // That nobody is heard after every page has closed is no sign of an outage.
+        if (!closed || monitor.lastClientSilentAt >= wait.startedAt) {
+            presumedMicros = timeoutMicros - monitor.hearingClock.getElapsedMicros(wait.startedAt, now);
+        }
+        if (wait.blockedAt > wait.startedAt) {
+            long restartedMicros = monitor.alarmAt > wait.startedAt ? reconnectMicros : rejoinMicros;
+            presumedMicros =
+                    Math.max(presumedMicros, restartedMicros - monitor.clock.getElapsedMicros(wait.blockedAt, now));
+        }
+        return limitPresumption(wait, timeoutMicros - elapsedMicros, presumedMicros, maxPresumedMicros);
+    }
+
+    /** The acts of players would explain a presumed fault too, so it must not lead to the wall-time limit. */
+    private static long limitPresumption(
+            PlayerWait<?> wait, long remainingMicros, long presumedMicros, long maxPresumedMicros) {
+        long limitMicros = Math.min(remainingMicros + Timeouts.MAX_PRESUMED_FAULT_MICROS, maxPresumedMicros);
+        long resultMicros = Math.max(remainingMicros, Math.min(presumedMicros, limitMicros));
+        wait.cutShort = resultMicros <= 0 && presumedMicros > 0;
+        return resultMicros;
+    }
+}

@@ -1,0 +1,372 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.RoomSettings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A standby is idle until the main connection falls silent, and its timeout then tells a departure from a stall. */
+class StandbyTest {
+    ShardFixture shard;
+    TestConnection main;
+    TestConnection standby;
+    TestConnection other;
+    /** The other connections of the main connection's node. */
+    List<TestConnection> neighbors;
+
+    StandbyTest() {
+        createRoom(new RoomSettings(1_000_000, 3_000_000));
+    }
+
+    @Test
+    void idleStandbyGetsOnlyRarePings() {
+        int pingCount = standby.pingCount;
+        openQuestionAndAnswer();
+        assertWinOn(main);
+        shard.advanceMillis(40_000);
+
+        assertThat(standby.frames).containsExactly("welcome");
+        assertThat(standby.pingCount - pingCount).isEqualTo(2);
+        assertThat(other.ruling.summary().winnerVerified()).isTrue();
+    }
+
+    @Test
+    void steadySlowLinkIsNotHedged() {
+        TestConnection slow = new TestConnection(shard);
+        slow.pongDelayMillis = 900;
+        slow.session = shard.gatewayA.core.joinPlayer(slow, ShardFixture.ROOM, "slow", "session-1");
+        shard.advanceMillis(5000);
+        TestConnection slowStandby = shard.joinStandby(shard.gatewayB, "slow");
+        openQuestionAndAnswer();
+        shard.advanceMillis(10_000);
+
+        assertThat(slowStandby.frames).containsExactly("welcome");
+    }
+
+    @Test
+    void stalledMainConnectionIsHedged() {
+        main.silent = true;
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(290);
+        assertThat(standby.prompt).isNull();
+        shard.advanceMillis(30);
+        other.sendAnswer(300);
+        shard.advanceMillis(210);
+        assertWinOn(standby);
+
+        assertThat(standby.frames)
+                .containsExactly("welcome", "prompt 1", "receipt 200", "ruling 1 winner=player RANKED");
+    }
+
+    @Test
+    void standbyIsIdleAgainOnceTheMainConnectionHasRecovered() {
+        main.pongDelayMillis = 900;
+        openQuestionAndAnswer();
+        shard.advanceMillis(1000);
+        assertWinOn(main);
+        main.pongDelayMillis = 0;
+        shard.advanceMillis(5000);
+        shard.openQuestion(2, 600);
+        shard.advanceMillis(5000);
+
+        assertThat(standby.frames).endsWith("ruling 1 winner=player RANKED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 3000, 2300", "700, 3000, 1700", "2000, 5000, 4300", "1500, 1500, 1800"})
+    void playerWhoIsSilentOnBothConnectionsTimesOut(
+            int minAllowanceMillis, int maxLinkDelayMillis, int expectedMillis) {
+        createRoom(new RoomSettings(minAllowanceMillis * 1000L, maxLinkDelayMillis * 1000L));
+        silenceBoth();
+        openQuestionAndAnswer();
+
+        assertRulingAfter(expectedMillis - 300);
+        assertThat(shard.getJudgedRuling(1).header().evidence().missingCount()).isOne();
+    }
+
+    @Test
+    void handoffOf900MillisecondsEachWayIsAwaited() {
+        main.pongDelayMillis = 1800;
+        standby.pongDelayMillis = 1800;
+        openQuestionAndAnswer();
+        shard.advanceMillis(2100);
+
+        assertWinOn(main);
+    }
+
+    @Test
+    void linkThatHasSpikedIsAwaitedForItsAllowance() {
+        main.pongDelayMillis = 250;
+        shard.advanceMillis(2500);
+        main.pongDelayMillis = 0;
+        shard.advanceMillis(500);
+        silenceBoth();
+        openQuestionAndAnswer();
+
+        assertRulingAfter(2700);
+    }
+
+    @Test
+    void probeFromBeforeTheOpeningDoesNotEndTheWait() {
+        silenceUntilProbed();
+        shard.advanceMillis(2100);
+        openQuestionAndAnswer();
+        shard.advanceMillis(200);
+
+        assertWinOn(main);
+    }
+
+    @Test
+    void playerWhoVanishedEarlierIsNotAwaited() {
+        silenceUntilProbed();
+        shard.advanceMillis(3300);
+        openQuestionAndAnswer();
+        shard.advanceMillis(50);
+
+        assertThat(other.ruling.summary().closeReason()).isEqualTo(CloseEvidence.Reason.PLAYERS_AWAY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void playerWhoWasPresentAtTheOpeningIsAwaitedForTheWholeWindow(boolean failsOver) {
+        silenceBoth();
+        shard.openQuestion(1, 30_000);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(10_000);
+        if (failsOver) {
+            shard.failOver();
+        }
+        shard.advanceMillis(19_000);
+        TestConnection rejoined = shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(200);
+
+        assertWinOn(rejoined);
+    }
+
+    @Test
+    void vanishedPlayerDoesNotHoldALongWindowPastItsEnd() {
+        silenceBoth();
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+
+        assertRulingAfter(9700);
+    }
+
+    @Test
+    void alarmStopsTheTimeout() {
+        silenceBoth();
+        neighbors.getFirst().silent = true;
+        openQuestionAndAnswer();
+        shard.advanceMillis(12_000);
+        TestConnection rejoined = shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(200);
+
+        assertWinOn(rejoined);
+    }
+
+    @Test
+    void timeoutsOnNodesWithoutOtherPlayersProveNothing() {
+        neighbors.forEach(neighbor -> neighbor.session.onClosed(true));
+        silenceBoth();
+        openQuestionAndAnswer();
+        other.session.onClosed(true);
+        shard.advanceMillis(30_000);
+
+        assertThat(shard.getJudgedRuling(1)).isNull();
+    }
+
+    @Test
+    void pausedGatewayOfTheStandbyReportsNoTimeout() {
+        shard.joinSpectators(shard.gatewayB, 1);
+        silenceBoth();
+        openQuestionAndAnswer();
+        shard.advanceMillis(100);
+        shard.gatewayB.paused = true;
+        shard.advanceMillis(5000);
+
+        assertThat(shard.getJudgedRuling(1)).isNull();
+    }
+
+    @Test
+    void standbyThatTheClientMayHaveAbandonedProvesNothing() {
+        standby.silent = true;
+        main.session.onClosed(false);
+        TestConnection replacement = shard.joinPlayer(shard.gatewayA, "player");
+        shard.advanceMillis(100);
+        openQuestionAndAnswer();
+        replacement.session.onClosed(false);
+        shard.advanceMillis(7500);
+        TestConnection rejoined = shard.joinPlayer(shard.gatewayB, "player");
+        shard.advanceMillis(200);
+
+        assertWinOn(rejoined);
+    }
+
+    @Test
+    void standbyReplacesTheMainConnectionOfAFailedPrimary() {
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = true;
+        shard.failOver();
+        shard.advanceMillis(800);
+        assertWinOn(standby);
+
+        assertThat(standby.ruling).isNotNull();
+    }
+
+    @Test
+    void vanishedPlayerOfAFrozenNodeIsAwaitedForOneJoin() {
+        silenceBoth();
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = true;
+        shard.peerUnresponsive = true;
+        shard.advanceMillis(6000);
+        assertThat(other.ruling).isNull();
+        shard.advanceMillis(500);
+
+        assertThat(other.ruling.summary().winner()).isEqualTo("other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void promotedStandbyGetsOnlyTheRulingsThatItsSessionMayLack(boolean failsOver) {
+        for (int question = 1; question <= 3; question++) {
+            shard.openQuestion(question, 600);
+            other.session.onPass(question, shard.now, shard.now);
+            main.session.onPass(question, shard.now, shard.now);
+            shard.advanceMillis(500);
+        }
+        shard.gatewayB.partitioned = failsOver;
+        standby.session.onPromote(shard.now, shard.now);
+        shard.advanceMillis(100);
+        shard.gatewayB.partitioned = false;
+        if (failsOver) {
+            shard.failOver();
+        }
+        shard.advanceMillis(2000);
+        shard.openQuestion(4, 600);
+        shard.advanceMillis(10);
+
+        assertThat(standby.frames).containsExactly("welcome", "ruling 3 winner=null NO_ANSWER", "prompt 4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unloadedPageIsAwaitedForTwoSeconds(boolean standbyFirst) {
+        (standbyFirst ? standby : main).session.onPageUnloaded();
+        shard.advanceMillis(5);
+        (standbyFirst ? main : standby).session.onPageUnloaded();
+        openQuestionAndAnswer();
+
+        assertRulingAfter(1700);
+    }
+
+    @Test
+    void lossOfTheStandbyAloneDelaysNothing() {
+        standby.session.onClosed(false);
+        openQuestionAndAnswer();
+        main.session.onPageUnloaded();
+
+        assertRulingAfter(2000);
+    }
+
+    @Test
+    void resetOfBothConnectionsGetsTheReconnectAllowance() {
+        openQuestionAndAnswer();
+        main.session.onClosed(false);
+        standby.session.onClosed(false);
+
+        assertRulingAfter(8200);
+    }
+
+    @Test
+    void standbyTakesAndKeepsNoSeat() {
+        assertThat(shard.joinStandby(shard.gatewayB, "unseated").frames).containsExactly("close STALE_JOIN");
+        main.session.onClosed(true);
+        shard.advanceMillis(200);
+
+        assertThat(standby.frames).endsWith("close REMOVED");
+        assertThat(shard.joinStandby(shard.gatewayB, "player").frames).containsExactly("close STALE_JOIN");
+    }
+
+    @Test
+    void closeOfTheRoomDoesNotEndTheSessionThroughItsStandby() {
+        shard.submitRequest(new HostRequest.CloseRoom(ShardFixture.ROOM));
+        shard.advanceMillis(500);
+
+        assertThat(main.frames).endsWith("close ROOM_CLOSED");
+        assertThat(standby.frames).endsWith("close STALE_JOIN");
+    }
+
+    @Test
+    void standbyIsOfferedOnlyOnceEveryNodeReadsItsMessages() {
+        assertThat(shard.gatewayA.core.canOfferStandby()).isTrue();
+        shard.protocolVersion = 4;
+
+        assertThat(shard.gatewayA.core.canOfferStandby()).isFalse();
+    }
+
+    @Test
+    void withoutStandbysOneSilentConnectionTimesOutAfterTheMaxLinkDelay() {
+        shard = new ShardFixture();
+        shard.gatewayA.silenceMonitor.setStandbyEnabled(false);
+        shard.gatewayB.silenceMonitor.setStandbyEnabled(false);
+        joinMainConnections();
+        shard.advanceMillis(10_000);
+        main.silent = true;
+        openQuestionAndAnswer();
+
+        assertRulingAfter(2700);
+    }
+
+    private void createRoom(RoomSettings settings) {
+        shard = new ShardFixture(settings);
+        joinMainConnections();
+        standby = shard.joinStandby(shard.gatewayB, "player");
+        shard.advanceMillis(10_500);
+    }
+
+    private void joinMainConnections() {
+        main = shard.joinPlayer(shard.gatewayA, "player");
+        other = shard.joinPlayer(shard.gatewayB, "other");
+        neighbors = shard.joinSpectators(shard.gatewayA, 3);
+    }
+
+    private void silenceBoth() {
+        main.silent = true;
+        standby.silent = true;
+    }
+
+    private void silenceUntilProbed() {
+        silenceBoth();
+        for (int pingCount = standby.pingCount; standby.pingCount == pingCount; ) {
+            shard.advanceMillis(5);
+        }
+    }
+
+    private void openQuestionAndAnswer() {
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+    }
+
+    private void assertWinOn(TestConnection connection) {
+        connection.sendAnswer(200);
+        shard.advanceMillis(100);
+        assertThat(other.ruling.summary().winner()).isEqualTo("player");
+    }
+
+    private void assertRulingAfter(int durationMillis) {
+        shard.advanceMillis(durationMillis - 20);
+        assertThat(other.ruling).isNull();
+        shard.advanceMillis(150);
+        assertThat(other.ruling).isNotNull();
+    }
+}
