@@ -152,6 +152,8 @@ export const CONNECTION_CHECKS = [
         const { frames, roomId, playerId, connectionId } = connection;
         const welcomedAt = frames.find(({ frame }) => frame.type === 'welcome')?.at ?? Infinity;
         const received = frames.filter(({ kind }) => kind === 'received');
+        // An idle standby gets no rulings, and a promoted one only those that its session may lack.
+        const isStandby = frames.some(({ frame }) => frame.type === 'join' && frame.standby);
         const lastPrompt = received.findLast(({ frame }) => frame.type === 'prompt')?.frame.question ?? 0;
         const questions = received.filter(({ frame }) => frame.type === 'ruling').map(({ frame }) => frame.question);
         for (let round = model.getRound(roomId, 1); round.ruling; round = model.getRound(roomId, round.question + 1)) {
@@ -160,7 +162,7 @@ export const CONNECTION_CHECKS = [
           if (!participation || !model.isSeated(participation)) continue;
           const wasLatest =
             rulingSeenAt < connection.at && model.getRound(roomId, question + 1).rulingSeenAt >= connection.at;
-          if (wasLatest && received.some(({ at }) => at > welcomedAt + REPLAY_TIMEOUT_MS)) {
+          if (wasLatest && !isStandby && received.some(({ at }) => at > welcomedAt + REPLAY_TIMEOUT_MS)) {
             const index = questions.findIndex((replayed) => replayed >= question);
             const missed = questions.slice(0, Math.max(0, index));
             expect(
@@ -171,7 +173,7 @@ export const CONNECTION_CHECKS = [
                 ),
               () => `${name} did not follow the welcome of connection ${connectionId}`,
             );
-          } else if (welcomedAt < requestedAt && question < lastPrompt) {
+          } else if ((welcomedAt < requestedAt || wasLatest) && question < lastPrompt) {
             // A stalled gateway may skip a ruling that a hedged connection has delivered.
             expect(getFrames(participation, 'ruling').length > 0, () => `${participation.name} got no ruling`);
           }

@@ -1,5 +1,7 @@
 package io.fairbuzz.cli.fairness;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.gateway.PlayerConnection;
 import io.fairbuzz.core.gateway.PlayerSession;
 import io.fairbuzz.core.gateway.SharedPrompt;
@@ -7,15 +9,18 @@ import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.stream.SessionIdentity;
+import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.loadtest.link.PlayerLink;
 import io.fairbuzz.loadtest.workload.Draws;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One honest player, connected to a {@link VirtualNode} through the load generator's link. */
-final class PlayerModel implements PlayerConnection {
+final class PlayerModel {
     static final long NEVER = Long.MAX_VALUE / 2;
 
     /** The player's part in one question. The times of input and arrival are set when the input happens. */
@@ -28,9 +33,8 @@ final class PlayerModel implements PlayerConnection {
         long inputAt = NEVER;
         long arrivalAt = NEVER;
         long reactionMicros;
-        /** Delivers the answer or pass. Null before the input. */
-        @Nullable
-        LongConsumer submission;
+        boolean passes;
+        boolean displayed;
 
         /** False for a pass, a false start or a vanished player. */
         boolean rankable;
@@ -66,9 +70,8 @@ final class PlayerModel implements PlayerConnection {
     private final long playerKey;
     private final PlayerLink link;
     private final String roomId;
-    private PlayerSession session;
-    private long uplinkDueAt = -NEVER;
-    private long downlinkDueAt = -NEVER;
+    private final Connection main = new Connection(false);
+    private final Connection standby = new Connection(true);
     private long lastRttMicros;
     private long maxRttMicros;
     private long pingCount;
@@ -82,89 +85,7 @@ final class PlayerModel implements PlayerConnection {
         this.playerKey = playerKey;
         this.link = new PlayerLink(draws, playerKey);
         this.roomId = roomId;
-        this.session = node.gateway.joinPlayer(this, roomId, id, id);
-        node.requestTick();
-    }
-
-    @Override
-    public void sendPing(int pingId, int nextMillis, boolean withControlPing) {
-        long sentAt = events.getTimeMicros();
-        pingCount += sentAt >= 0 ? 1 : 0;
-        sendDownlink(() -> sendUplink(now -> {
-            recordRtt(now - sentAt);
-            if (withControlPing) {
-                session.onControlPong(pingId, now, now);
-            }
-            session.onPong(pingId, now, now);
-        }));
-    }
-
-    @Override
-    public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
-        Response earlier = responses.get(prompt.question());
-        if (earlier != null) {
-            sendDownlink(() -> {
-                if (earlier.submission != null) {
-                    sendUplink(earlier.submission);
-                }
-            });
-            return;
-        }
-        Draws.RoundDraw draw = draws.drawRound(playerKey, prompt.question());
-        Response response =
-                new Response(events.getTimeMicros(), prompt.answerWindowMicros(), lastRttMicros, maxRttMicros);
-        responses.put(prompt.question(), response);
-        boolean passes = draw.noAnswer() || draw.reactionMicros() > prompt.answerWindowMicros();
-        response.reactionMicros = passes ? prompt.answerWindowMicros() : draw.reactionMicros();
-        sendDownlink(() -> {
-            vanished = draw.vanish();
-            if (!vanished) {
-                sendUplink(now -> {
-                    recordRtt(now - response.promptSentAt);
-                    session.onDisplayed(prompt.question(), now, now);
-                });
-                events.scheduleAfter(response.reactionMicros, () -> sendResponse(prompt, response, passes));
-            }
-        });
-    }
-
-    @Override
-    public void sendRuling(SharedRuling ruling, PlayerOutcome outcome) {
-        Response response = responses.get(ruling.summary().question());
-        if (response == null || response.ruling != null) {
-            return;
-        }
-        response.ruling = ruling;
-        response.ranked = outcome.rank() > 0;
-        response.rulingSentAt = events.getTimeMicros();
-        sendDownlink(() -> response.rulingDeliveredAt = events.getTimeMicros());
-    }
-
-    @Override
-    public void sendWelcome() {}
-
-    @Override
-    public void sendCutoff(int question, long cutoffMicros) {}
-
-    @Override
-    public void sendReceipt(int question, long reactionMicros) {}
-
-    @Override
-    public void sendRefusal(int question, RefusalReason reason) {}
-
-    @Override
-    public void close(DisconnectReason reason) {
-        reconnectAfter(HANDSHAKE_ROUND_TRIP_COUNT);
-    }
-
-    private void reconnectAfter(int roundTripCount) {
-        sendDownlink(() -> sendUplink(_ -> {
-            if (roundTripCount > 0) {
-                reconnectAfter(roundTripCount - 1);
-            } else {
-                session = node.gateway.joinPlayer(this, roomId, id, id);
-            }
-        }));
+        main.joinRoom();
     }
 
     /** Returns whether the link has handoffs or follows a trace. */
@@ -177,46 +98,161 @@ final class PlayerModel implements PlayerConnection {
         return pingCount;
     }
 
-    private void sendResponse(SharedPrompt prompt, Response response, boolean passes) {
-        response.submission = now -> {
-            if (passes) {
-                session.onPass(prompt.question(), now, now);
-            } else {
-                session.onAnswer(prompt.question(), prompt.stamp(), response.reactionMicros, null, now, now);
-            }
-        };
-        sendUplink(response.submission);
+    private Response createResponse(SharedPrompt prompt, Draws.RoundDraw draw) {
+        Response response =
+                new Response(events.getTimeMicros(), prompt.answerWindowMicros(), lastRttMicros, maxRttMicros);
+        response.passes = draw.noAnswer() || draw.reactionMicros() > prompt.answerWindowMicros();
+        response.reactionMicros = response.passes ? prompt.answerWindowMicros() : draw.reactionMicros();
+        return response;
+    }
+
+    private void recordInput(SharedPrompt prompt, Response response) {
         response.inputAt = events.getTimeMicros();
-        response.arrivalAt = uplinkDueAt;
-        response.rankable = !passes
+        response.rankable = !response.passes
                 && response.reactionMicros >= draws.workload().question().minReactionMicros();
-    }
-
-    /** Runs {@code onDelivery} when a frame that is sent now reaches the player, unless the player has vanished. */
-    private void sendDownlink(Runnable onDelivery) {
-        downlinkDueAt = drawDeliveryTime(downlinkDueAt);
-        events.scheduleAt(downlinkDueAt, () -> {
-            if (!vanished) {
-                onDelivery.run();
+        for (Connection connection : List.of(main, standby)) {
+            if (connection.promptedQuestion == prompt.question()) {
+                connection.sendResponse(prompt, response);
             }
-        });
-    }
-
-    private void sendUplink(LongConsumer onArrival) {
-        uplinkDueAt = drawDeliveryTime(uplinkDueAt);
-        events.scheduleAt(uplinkDueAt, () -> {
-            onArrival.accept(events.getTimeMicros());
-            node.requestTick();
-        });
-    }
-
-    private long drawDeliveryTime(long previousDueAt) {
-        long now = events.getTimeMicros();
-        return Math.max(previousDueAt, now + link.drawOneWayMicros(now));
+        }
     }
 
     private void recordRtt(long rttMicros) {
         lastRttMicros = rttMicros;
         maxRttMicros = Math.max(maxRttMicros, rttMicros);
+    }
+
+    /** One of the player's two connections. Both use the same link, and are dialed again when the node closes them. */
+    private final class Connection implements PlayerConnection {
+        private final boolean isStandby;
+        private @Nullable PlayerSession session;
+        private int promptedQuestion;
+        private long uplinkDueAt = -NEVER;
+        private long downlinkDueAt = -NEVER;
+
+        Connection(boolean isStandby) {
+            this.isStandby = isStandby;
+        }
+
+        @Override
+        public void sendWelcome() {
+            if (!isStandby && standby.session == null) {
+                standby.dialAfter(HANDSHAKE_ROUND_TRIP_COUNT);
+            }
+        }
+
+        @Override
+        public void sendPing(int pingId, int nextMillis, boolean withControlPing) {
+            long sentAt = events.getTimeMicros();
+            pingCount += sentAt >= 0 ? 1 : 0;
+            sendDownlink(() -> sendUplink((target, now) -> {
+                recordRtt(now - sentAt);
+                if (withControlPing) {
+                    target.onControlPong(pingId, now, now);
+                }
+                target.onPong(pingId, now, now);
+            }));
+        }
+
+        @Override
+        public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
+            Draws.RoundDraw draw = draws.drawRound(playerKey, prompt.question());
+            Response response = responses.computeIfAbsent(prompt.question(), _ -> createResponse(prompt, draw));
+            long sentAt = events.getTimeMicros();
+            sendDownlink(() -> {
+                vanished = draw.vanish();
+                if (vanished) {
+                    return;
+                }
+                promptedQuestion = prompt.question();
+                sendUplink((target, now) -> {
+                    recordRtt(now - sentAt);
+                    target.onDisplayed(prompt.question(), now, now);
+                });
+                if (!response.displayed) {
+                    response.displayed = true;
+                    events.scheduleAfter(response.reactionMicros, () -> recordInput(prompt, response));
+                } else if (response.inputAt != NEVER) {
+                    sendResponse(prompt, response);
+                }
+            });
+        }
+
+        @Override
+        public void sendRuling(SharedRuling ruling, PlayerOutcome outcome) {
+            Response response = responses.get(ruling.summary().question());
+            if (response == null || response.ruling != null) {
+                return;
+            }
+            response.ruling = ruling;
+            response.ranked = outcome.rank() > 0;
+            response.rulingSentAt = events.getTimeMicros();
+            sendDownlink(() -> response.rulingDeliveredAt = events.getTimeMicros());
+        }
+
+        @Override
+        public void sendCutoff(int question, long cutoffMicros) {}
+
+        @Override
+        public void sendReceipt(int question, long reactionMicros) {}
+
+        @Override
+        public void sendRefusal(int question, RefusalReason reason) {}
+
+        @Override
+        public void close(DisconnectReason reason) {
+            dialAfter(HANDSHAKE_ROUND_TRIP_COUNT);
+        }
+
+        void joinRoom() {
+            SessionIdentity identity = SessionIdentity.ofPlayer(roomId, id, id);
+            session = isStandby
+                    ? node.gateway.joinStandby(this, identity, Timeouts.NEVER)
+                    : node.gateway.joinRoom(this, identity, Timeouts.NEVER);
+            node.requestTick();
+        }
+
+        void sendResponse(SharedPrompt prompt, Response response) {
+            sendUplink((target, now) -> {
+                if (response.passes) {
+                    target.onPass(prompt.question(), now, now);
+                } else {
+                    target.onAnswer(prompt.question(), prompt.stamp(), response.reactionMicros, null, now, now);
+                }
+            });
+            response.arrivalAt = Math.min(response.arrivalAt, uplinkDueAt);
+        }
+
+        private void dialAfter(int roundTripCount) {
+            sendDownlink(() -> {
+                uplinkDueAt = drawDeliveryTime(uplinkDueAt);
+                events.scheduleAt(
+                        uplinkDueAt, roundTripCount > 0 ? () -> dialAfter(roundTripCount - 1) : this::joinRoom);
+            });
+        }
+
+        /** Runs {@code onDelivery} when a frame that is sent now reaches the player, unless the player has vanished. */
+        private void sendDownlink(Runnable onDelivery) {
+            downlinkDueAt = drawDeliveryTime(downlinkDueAt);
+            events.scheduleAt(downlinkDueAt, () -> {
+                if (!vanished) {
+                    onDelivery.run();
+                }
+            });
+        }
+
+        /** {@code onArrival} gets the connection's session at that time, and the time. */
+        private void sendUplink(ObjLongConsumer<PlayerSession> onArrival) {
+            uplinkDueAt = drawDeliveryTime(uplinkDueAt);
+            events.scheduleAt(uplinkDueAt, () -> {
+                onArrival.accept(requireNonNull(session), events.getTimeMicros());
+                node.requestTick();
+            });
+        }
+
+        private long drawDeliveryTime(long previousDueAt) {
+            long now = events.getTimeMicros();
+            return Math.max(previousDueAt, now + link.drawOneWayMicros(now));
+        }
     }
 }

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "policies",
         description = "Simulates deadline policies on the same draws, and writes policies.md and policies.svg. Every"
-                + " player is honest and keeps one connection; churn, join events and faults are ignored.")
+                + " player is honest and keeps a standby; churn, join events and faults are ignored.")
 @SuppressWarnings("NullAway.Init")
 final class PoliciesCommand implements Callable<Integer> {
     /** Players start to join this long before round 1. */

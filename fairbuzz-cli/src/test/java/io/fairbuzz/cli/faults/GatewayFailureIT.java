@@ -92,7 +92,10 @@ class GatewayFailureIT extends FaultFixture {
 
             @Override
             public void onClose(int closeCode) {
-                closeCodes.add(closeCode);
+                // The standbys are on the other nodes.
+                if (endpoint.contains(gateway.getHttpUrl().getAuthority())) {
+                    closeCodes.add(closeCode);
+                }
                 listener.onClose(closeCode);
             }
         });
