@@ -142,14 +142,16 @@ export const SESSION_PROBES = {
     }
   },
 
-  async 'a player who answers no ping is not awaited, but stays eligible'(host) {
+  async 'a player who answers no ping is not awaited in the next question, but stays eligible'(host) {
     const game = await Game.create(host, SHORT_ALLOWANCE);
     const [silent, other] = await game.joinPlayers('a', 'b');
     silent.answersPings = false;
-    await game.openQuestion();
-    other.sendFrame({ type: 'pass', question: 1 });
-    await game.readRuling();
-    await silent.readFrame('prompt');
+    for (const windowMs of [5000, 120_000]) {
+      await game.openQuestion({ answer_window_ms: windowMs });
+      other.sendFrame({ type: 'pass', question: game.question });
+      await game.readRuling();
+      await silent.readFrame('prompt');
+    }
     await game.openQuestion();
     assert.equal(await silent.requestReply(createAnswer(await silent.readFrame('prompt'), 5)), 'receipt');
   },
