@@ -15,7 +15,7 @@ function createConfig(nodes, port) {
   const site = readFileSync(SITE_CONFIG_PATH, 'utf8')
     .replace(/.*10\.0\.0\.[23]:7400.*\n/g, '')
     .replace(/.*10\.0\.0\.1:7400.*\n/g, repeatForNodes)
-    .replace('n1|n2|n3', nodes.map(({ node_id }) => node_id).join('|'))
+    .replaceAll('n1|n2|n3', nodes.map(({ node_id }) => node_id).join('|'))
     .replace('listen 443', `listen 127.0.0.1:${port}`)
     .replaceAll('/etc/ssl/quiz/', '');
   const [foreignAddress] = site.match(/\b(server|listen) (?!127\.0\.0\.1:)[\d[]\S*/) ?? [];

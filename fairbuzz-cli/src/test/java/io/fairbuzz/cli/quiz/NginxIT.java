@@ -1,13 +1,11 @@
 package io.fairbuzz.cli.quiz;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.fairbuzz.cli.proxy.BalancerProcess;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.host.PlayerGrant;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,48 +24,28 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the files of deploy/ in nginx, on loopback addresses and without TLS. */
 @Tag("slow")
 class NginxIT extends QuizFixture {
-    private static final Path NGINX = Path.of("/usr/sbin/nginx");
-
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private Process nginx;
+    private BalancerProcess nginx;
     private String proxyAddress;
 
     @BeforeAll
     void startNginx(@TempDir Path directory) throws Exception {
-        assumeTrue(Files.exists(NGINX), NGINX + " is not installed");
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            proxyAddress = "127.0.0.1:" + socket.getLocalPort();
-        }
-        String site = Files.readString(Path.of("../deploy/nginx.conf"))
-                .replace("443 ssl", proxyAddress)
-                .replaceAll("ssl_certificate.*", "");
-        for (int index = 0; index < manifest.nodes().size(); index++) {
-            site = site.replace(
-                    "10.0.0." + (index + 1) + ":7400",
-                    URI.create(manifest.nodes().get(index).httpUrl()).getAuthority());
-        }
-        assertThat(site).doesNotContainPattern("(server|listen) (?!127\\.0\\.0\\.1:|\\{)");
-        String localPaths =
-                " access_log off; client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi;"
-                        + " uwsgi_temp_path uwsgi; scgi_temp_path scgi;";
-        String main = Files.readString(Path.of("../deploy/nginx-main.conf"))
-                .replace("/run/nginx.pid", "nginx.pid")
-                .replace(
-                        "/etc/nginx/conf.d/fairbuzz.conf;",
-                        Files.writeString(directory.resolve("site.conf"), site) + ";" + localPaths);
-        Files.writeString(directory.resolve("main.conf"), "daemon off; master_process off;\n" + main);
-        nginx = new ProcessBuilder(NGINX.toString(), "-p", directory.toString(), "-c", "main.conf", "-e", "stderr")
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
-        Polling.waitUntil(() -> Files.exists(directory.resolve("nginx.pid")), "nginx to start", Duration.ofSeconds(30));
+        int port = BalancerProcess.findFreePort();
+        proxyAddress = "127.0.0.1:" + port;
+        nginx = BalancerProcess.startNginx(
+                directory,
+                port,
+                manifest.nodes().stream()
+                        .map(node -> URI.create(node.httpUrl()).getAuthority())
+                        .toList());
     }
 
     @AfterAll
-    void stopNginx() throws InterruptedException {
+    void stopNginx() {
         client.shutdownNow();
         if (nginx != null) {
-            nginx.destroyForcibly().waitFor();
+            nginx.close();
         }
     }
 
