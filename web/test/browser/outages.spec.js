@@ -60,6 +60,23 @@ test('the pages move off a killed node with working links, and warn when a secon
   await expect(clusterPage.locator('#notices')).toBeEmpty();
 });
 
+test('the host page does not fail over to addresses that it cannot reach', async ({ host, page, cluster, room }) => {
+  /** @type {string[]} */
+  const unreachablePaths = [];
+  for (const node of cluster.nodes.slice(1)) {
+    await page.route(`${node.http_url}/**`, (route) => unreachablePaths.push(new URL(route.request().url()).pathname));
+  }
+  await host.openRoom(room.getHostUrl());
+  await page.route(`${cluster.nodes[0].http_url}/v1/rooms/*/tokens*`, (route) => route.fulfill({ status: 503 }), {
+    times: 1,
+  });
+
+  await host.invitePlayer('Ada');
+
+  expect(await host.getJoinUrl('Ada')).toContain(cluster.nodes[0].http_url);
+  expect(new Set(unreachablePaths)).toEqual(new Set(['/healthz']));
+});
+
 test('a frozen node causes a warning within seconds, and then a failover', async ({ host, context, cluster, room }) => {
   await host.openRoom(room.getHostUrl());
   const clusterPage = await openClusterPage(context, cluster);
