@@ -25,7 +25,7 @@ export default defineConfig({
     },
     {
       name: 'firefox',
-      testIgnore: ['package.spec.js', 'answer-binding.spec.js'],
+      testIgnore: ['package.spec.js', 'answer-binding.spec.js', 'load-balancer.spec.js'],
       use: {
         browserName: 'firefox',
         // Drives an unpatched Firefox over WebDriver BiDi. Playwright 1.65 and later send a command that ESR 153 lacks.

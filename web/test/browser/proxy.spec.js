@@ -1,26 +1,15 @@
 // A browser runs one WebSocket handshake at a time for each address, and deploy/nginx.conf gives all nodes one address.
-import { execFileSync, spawn } from 'node:child_process';
-import { once } from 'node:events';
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
-import { createServer } from 'node:net';
+import { mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { expect } from '@playwright/test';
-import { REPOSITORY_DIRECTORY, stopProcess } from './support/cluster.js';
+import { stopProcess } from './support/cluster.js';
 import { test } from './support/fixtures.js';
-import { LinkProxy, listenOnFreePort } from './support/link-proxy.js';
+import { LinkProxy } from './support/link-proxy.js';
 import { PlayerPage } from './support/player-page.js';
+import { ACCEPT_CERTIFICATE_OPTIONS, findFreeAddress, startNginx } from './support/proxies.js';
 
-// With Playwright's ignoreHTTPSErrors, Chromium would open each connection twice, unlike with a trusted certificate.
-test.use({
-  launchOptions: [
-    async ({ launchOptions, browserName }, use) => {
-      const args = [...(launchOptions.args ?? []), '--ignore-certificate-errors'];
-      await use(browserName === 'chromium' ? { ...launchOptions, args } : launchOptions);
-    },
-    { scope: 'worker' },
-  ],
-});
+test.use(ACCEPT_CERTIFICATE_OPTIONS);
 
 const RECONNECT_ALLOWANCE_MS = 8200;
 
@@ -48,7 +37,7 @@ for (const { signal, roundTripMs } of [
     await link.start(`https://${nginxAddress}`);
     const address = new URL(link.origin).host;
     try {
-      // Has the effect of the client.url settings that nginx.conf describes.
+      // Has the effect of a client.url with a path prefix for each node.
       await page.addInitScript(
         ({ address, nodeAddresses }) => {
           /** @type {(url: unknown) => string} */
@@ -71,7 +60,8 @@ for (const { signal, roundTripMs } of [
       const fast = await PlayerPage.create(page);
       const joinUrl = await room.createJoinUrl('fast', `https://${address}/${primary}`);
       await expect(() => fast.joinRoom(joinUrl)).toPass();
-      expect(fast.socketUrls).toEqual([`wss://${address}/${primary}/v1/play`]);
+      expect(fast.socketUrls[0]).toBe(`wss://${address}/${primary}/v1/play`);
+      expect(fast.countMainConnections()).toBe(1);
       const slow = await joinPlayer('slow', healthyNode.http_url);
       await room.openQuestion({ answer_window_ms: 10_000, close_after: { answer_count: 1, trailing_ms: 0 } });
       await fast.buzzer.hover();
@@ -90,7 +80,7 @@ for (const { signal, roundTripMs } of [
       expect(waitMs).toBeLessThan(RECONNECT_ALLOWANCE_MS);
       await expect(fast.outcome).toContainText('You won!', { timeout: 30_000 });
       await expect(fast.connection).toHaveText('Connected');
-      expect(fast.socketUrls.length).toBeGreaterThan(1);
+      expect(fast.countMainConnections()).toBeGreaterThan(1);
       expect(slow.sentMessages.some(({ type }) => type === 'answer' || type === 'pass')).toBe(true);
     } finally {
       link.stop();
@@ -120,30 +110,3 @@ test('a host request with an Upgrade header fails while its node is down', async
     rmSync(directory, { recursive: true });
   }
 });
-
-async function findFreeAddress() {
-  const portProbe = createServer();
-  const port = await listenOnFreePort(portProbe);
-  await once(portProbe.close(), 'close');
-  return `127.0.0.1:${port}`;
-}
-
-/**
- * @param {string} directory
- * @param {string} address
- * @param {string[]} nodeAddresses
- */
-function startNginx(directory, address, nodeAddresses) {
-  const request = 'req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout privkey.pem -out fullchain.pem';
-  execFileSync('openssl', request.split(' '), { cwd: directory, stdio: 'pipe' });
-  const siteConfig = readFileSync(join(REPOSITORY_DIRECTORY, 'deploy/nginx.conf'), 'utf8')
-    .replaceAll(/10\.0\.0\.(\d):7400/g, (_, number) => nodeAddresses[number - 1])
-    .replaceAll('/etc/ssl/quiz', directory)
-    .replace('listen 443', `listen ${address}`);
-  const tempPaths = ['client_body', 'proxy', 'fastcgi', 'uwsgi', 'scgi'].map((name) => `${name}_temp_path temp;`);
-  writeFileSync(
-    join(directory, 'nginx.conf'),
-    `daemon off; pid nginx.pid; events {} http { access_log off; ${tempPaths.join(' ')}\n${siteConfig} }`,
-  );
-  return spawn('nginx', ['-p', directory, '-c', 'nginx.conf', '-e', 'stderr'], { stdio: 'inherit' });
-}

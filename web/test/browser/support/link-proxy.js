@@ -13,6 +13,8 @@ export class LinkProxy {
   httpLog = [];
   /** @type {Socket[]} */
   #sockets = [];
+  /** @type {Set<Socket>} */
+  #stalledSockets = new Set();
   #server = createServer({ noDelay: true });
 
   /** @param {string} targetUrl */
@@ -24,6 +26,11 @@ export class LinkProxy {
       this.#forwardData(upstream, client, 0);
     });
     this.origin = `http://127.0.0.1:${await listenOnFreePort(this.#server)}`;
+  }
+
+  /** The open connections pass no more bytes, as after a NAT has dropped its entries. New connections work. */
+  stallOpenConnections() {
+    this.#stalledSockets = new Set(this.#sockets);
   }
 
   stop() {
@@ -40,6 +47,7 @@ export class LinkProxy {
     this.#sockets.push(source);
     let queueTail = Promise.resolve();
     const enqueueAction = (/** @type {() => void} */ action) => {
+      if (this.#stalledSockets.has(source)) return;
       const delayMs = Math.max(0, connectedAtMs - performance.now()) + this.oneWayDelayMs;
       queueTail = Promise.all([queueTail, sleep(delayMs)]).then(action);
     };
