@@ -52,6 +52,6 @@ public final class ClusterAccess {
         if (apiKey == null) {
             throw new IllegalArgumentException("--url needs --keys-file or the environment variable FAIRBUZZ_API_KEY");
         }
-        return HostClientOptions.of(urls, apiKey).withTrustedCertificatesFile(trustedCertificatesFile);
+        return HostClientOptions.of(urls, apiKey.strip()).withTrustedCertificatesFile(trustedCertificatesFile);
     }
 }

@@ -1,5 +1,6 @@
 package io.fairbuzz.client.host;
 
+import io.fairbuzz.protocol.cluster.UrlAuthority;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +27,7 @@ public record HostClientOptions(
             throw new IllegalArgumentException("nodeUrls is empty");
         }
         for (URI url : nodeUrls) {
-            if (url.getHost() == null
+            if (UrlAuthority.tryParse(url) == null
                     || !("http".equalsIgnoreCase(url.getScheme()) || "https".equalsIgnoreCase(url.getScheme()))) {
                 throw new IllegalArgumentException("nodeUrls contains " + url + ", which is not an http or https URL");
             }

@@ -1,5 +1,6 @@
 package io.fairbuzz.client.host;
 
+import io.fairbuzz.protocol.cluster.UrlAuthority;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -31,6 +32,7 @@ final class NodePool {
 
     private final EventLoop eventLoop;
     private final URI url;
+    private final String hostHeader;
     private final String pathPrefix;
     private final HostClientOptions options;
     private final @Nullable SslContext tlsContext;
@@ -39,6 +41,7 @@ final class NodePool {
     NodePool(EventLoop eventLoop, URI url, HostClientOptions options, @Nullable SslContext tlsContext) {
         this.eventLoop = eventLoop;
         this.url = url;
+        this.hostHeader = UrlAuthority.parse(url).toString();
         this.pathPrefix = url.getRawPath().replaceFirst("/$", "");
         this.options = options;
         this.tlsContext = tlsContext;
@@ -68,7 +71,7 @@ final class NodePool {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, call.method(), pathPrefix + call.target(), Unpooled.wrappedBuffer(call.body()));
         request.headers()
-                .set(HttpHeaderNames.HOST, url.getPort() < 0 ? url.getHost() : url.getHost() + ":" + url.getPort())
+                .set(HttpHeaderNames.HOST, hostHeader)
                 .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + options.apiKey())
                 .set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY);
         if (call.body().length > 0 || !call.method().equals(HttpMethod.GET)) {

@@ -1,5 +1,6 @@
 package io.fairbuzz.client.net;
 
+import io.fairbuzz.protocol.cluster.UrlAuthority;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -47,8 +48,9 @@ public final class Dialer {
         this.bootstrap = bootstrap;
         this.eventLoop = bootstrap.config().group().next();
         this.result = eventLoop.newPromise();
-        this.host = url.getHost();
-        this.port = url.getPort() >= 0 ? url.getPort() : tlsContext == null ? 80 : 443;
+        UrlAuthority authority = UrlAuthority.parse(url);
+        this.host = authority.host();
+        this.port = authority.port() >= 0 ? authority.port() : tlsContext == null ? 80 : 443;
         this.tlsContext = tlsContext;
         this.handlers = handlers;
     }

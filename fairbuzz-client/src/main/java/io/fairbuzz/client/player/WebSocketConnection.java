@@ -1,5 +1,6 @@
 package io.fairbuzz.client.player;
 
+import io.fairbuzz.protocol.cluster.UrlAuthority;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.MalformedMessageException;
@@ -8,9 +9,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
@@ -45,8 +47,21 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
     WebSocketConnection(WebSocketConnector connector, URI endpoint, Listener listener) {
         this.connector = connector;
         this.listener = listener;
+        // Netty would derive Host and Origin from URI.getHost(). Only browsers need to send an Origin.
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .set(HttpHeaderNames.HOST, UrlAuthority.parse(endpoint).toString());
         this.handshaker = WebSocketClientHandshakerFactory.newHandshaker(
-                endpoint, WebSocketVersion.V13, null, false, EmptyHttpHeaders.INSTANCE, MAX_MESSAGE_BYTES);
+                endpoint,
+                WebSocketVersion.V13,
+                null,
+                false,
+                headers,
+                MAX_MESSAGE_BYTES,
+                /* performMasking= */ true,
+                /* allowMaskMismatch= */ false,
+                /* forceCloseTimeoutMillis= */ -1,
+                /* absoluteUpgradeUrl= */ false,
+                /* generateOriginHeader= */ false);
     }
 
     /** {@link #close} cancels {@code dial}, whose socket would otherwise stay open until the connect timeout. */

@@ -3,6 +3,7 @@ package io.fairbuzz.loadtest.generator;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
+import io.fairbuzz.protocol.cluster.UrlAuthority;
 import io.fairbuzz.protocol.host.CreatedRoom;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -73,7 +74,8 @@ public final class TargetCluster {
     }
 
     boolean isOnLoopback() {
-        return clientOptions.nodeUrls().stream().allMatch(url -> url.getHost().startsWith("127."));
+        return clientOptions.nodeUrls().stream()
+                .allMatch(url -> UrlAuthority.parse(url).host().startsWith("127."));
     }
 
     @Nullable

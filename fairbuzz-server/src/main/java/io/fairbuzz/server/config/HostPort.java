@@ -26,9 +26,13 @@ public record HostPort(String host, int port) {
         return new HostPort(matcher.group(1), Integer.parseInt(matcher.group(2)));
     }
 
+    /** Adds the brackets to an IPv6 address without them, which is how Kubernetes supplies a pod's. */
     static String parseHost(String text) {
+        if (text.matches("[0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*")) {
+            return "[" + text + "]";
+        }
         if (!text.matches(HOST_SYNTAX)) {
-            throw new IllegalArgumentException("expected a host name, an IPv4 address or an IPv6 address in brackets");
+            throw new IllegalArgumentException("expected a host name, an IPv4 address or an IPv6 address");
         }
         return text;
     }

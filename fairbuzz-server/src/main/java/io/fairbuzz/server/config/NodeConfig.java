@@ -1,5 +1,6 @@
 package io.fairbuzz.server.config;
 
+import io.fairbuzz.protocol.cluster.UrlAuthority;
 import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ public record NodeConfig(
 
     static String parseBaseUrl(String text) {
         URI url = URI.create(text);
-        if (!text.matches("https?://[^?#]+") || url.getHost() == null) {
+        if (!text.matches("https?://[^?#]+") || UrlAuthority.tryParse(url) == null) {
             throw new IllegalArgumentException("expected an http:// or https:// URL without a query");
         }
         return text.replaceAll("/+$", "");

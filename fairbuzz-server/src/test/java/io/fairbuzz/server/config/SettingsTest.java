@@ -40,12 +40,22 @@ class SettingsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"quiz_n1, quiz_n1", "fd00::1, [fd00::1]", "[fd00::1], [fd00::1]"})
+    void acceptsTheHostsOfContainerPlatforms(String host, String expectedHost) throws IOException {
+        NodeConfig node = NodeConfig.parse(Settings.loadFile(writeFile(FILE_TEXT), Map.of("node.host", host)));
+
+        assertThat(node.peerAdvertise().host()).isEqualTo(expectedHost);
+        assertThat(NodeConfig.parseBaseUrl(node.clientUrl())).isEqualTo("http://" + expectedHost + ":7400");
+    }
+
+    @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {
                 "node.id|../n1",
                 "node.port|99999999999",
                 "node.host|a b",
+                "node.host|abc:7400",
                 "node.data_dir|\"/data\"",
                 "node.data_dir|/data # disk 2",
                 "peer.listen|0.0.0.0:7401",
