@@ -22,7 +22,7 @@ final class GroupAdministrator {
     private final RaftNode node;
     private final ReplicationContext context;
     private final StateMachineDriver driver;
-    private final ReplicaRecovery recovery;
+    private final ReplicaAdmission admission;
     private final Executor replicaExecutor;
     private @Nullable StatusFuture currentOperation;
 
@@ -30,12 +30,12 @@ final class GroupAdministrator {
             RaftNode node,
             ReplicationContext context,
             StateMachineDriver driver,
-            ReplicaRecovery recovery,
+            ReplicaAdmission admission,
             Executor replicaExecutor) {
         this.node = node;
         this.context = context;
         this.driver = driver;
-        this.recovery = recovery;
+        this.admission = admission;
         this.replicaExecutor = replicaExecutor;
     }
 
@@ -45,7 +45,7 @@ final class GroupAdministrator {
             CompletableFuture<?>[] addedMembersReady = members.stream()
                     .filter(nodeId -> !currentMembers.contains(nodeId))
                     .map(nodeId -> waitForReport(
-                            nodeId, report -> report.stage() != Stage.COLLECTING && recovery.hasSameResets(report)))
+                            nodeId, report -> report.stage() != Stage.COLLECTING && admission.hasSameResets(report)))
                     .toArray(CompletableFuture[]::new);
             continueAfter(CompletableFuture.allOf(addedMembersReady), operation, () -> {
                 node.changePeers(RaftNode.createConfiguration(members), operation);

@@ -1,8 +1,6 @@
 package io.fairbuzz.server.replication;
 
-import io.fairbuzz.server.storage.ChecksummedFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,13 +11,18 @@ import java.util.Set;
  * members from one that is newer than the log. Losing it can only delay a recovery. Thread-safe.
  */
 final class MemberHistory {
-    private final Path file;
+    private final StoredValue<String[]> file;
     private final Set<String> nodeIds = new LinkedHashSet<>();
 
     MemberHistory(Path file) throws IOException {
+        this(new StoredValue.JsonFile<>(file, String[].class));
+    }
+
+    MemberHistory(StoredValue<String[]> file) throws IOException {
         this.file = file;
-        if (Files.exists(file)) {
-            nodeIds.addAll(List.of(ChecksummedFile.readJson(file, String[].class)));
+        String[] storedNodeIds = file.read();
+        if (storedNodeIds != null) {
+            nodeIds.addAll(List.of(storedNodeIds));
         }
     }
 
@@ -29,7 +32,7 @@ final class MemberHistory {
 
     synchronized void addMembers(List<String> members) throws IOException {
         if (nodeIds.addAll(members)) {
-            ChecksummedFile.writeJson(file, nodeIds);
+            file.write(nodeIds.toArray(String[]::new));
         }
     }
 }

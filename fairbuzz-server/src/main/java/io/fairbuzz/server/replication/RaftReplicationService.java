@@ -243,7 +243,7 @@ public final class RaftReplicationService implements ReplicationService {
         // A recovering replica adopts the resets if they discarded none of its entries.
         RaftReplica replica = replicas.get(groupId);
         if (replica != null) {
-            reports.forEach(report -> replica.getRecovery().addNodeToAsk(report.nodeId()));
+            reports.forEach(report -> replica.getRecovery().getAdmission().addNodeToAsk(report.nodeId()));
         }
         return false;
     }

@@ -2,12 +2,11 @@ package io.fairbuzz.server.replication;
 
 import io.fairbuzz.core.recovery.HistoryReset;
 import io.fairbuzz.core.recovery.LogPosition;
-import io.fairbuzz.server.storage.ChecksummedFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +17,16 @@ final class RecoveryFile {
 
     private static final LogPosition UNKNOWN_POSITION = new LogPosition(Long.MAX_VALUE, 0);
 
-    private final Path file;
+    private final StoredValue<Content> file;
     private volatile Content content;
 
     RecoveryFile(Path file) throws IOException {
+        this(new StoredValue.JsonFile<>(file, Content.class));
+    }
+
+    RecoveryFile(StoredValue<Content> file) throws IOException {
         this.file = file;
-        content = Files.exists(file) ? ChecksummedFile.readJson(file, Content.class) : new Content(null, List.of());
+        content = Objects.requireNonNullElse(file.read(), new Content(null, List.of()));
     }
 
     /** See {@link io.fairbuzz.core.recovery.ReplicaReport#wiped}. */
@@ -57,7 +60,7 @@ final class RecoveryFile {
 
     private void writeContent(Content newContent) throws IOException {
         if (!newContent.equals(content)) {
-            ChecksummedFile.writeJson(file, newContent);
+            file.write(newContent);
             content = newContent;
         }
     }

@@ -4,7 +4,6 @@ import io.fairbuzz.core.recovery.Incarnations;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.core.recovery.RecoveryRule;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,7 @@ final class ReplicaWatermark implements AutoCloseable {
     /** Another cluster may have used this path, and its watermark proves no rollback. */
     private final boolean sameCluster;
 
-    private final WatermarkFile file;
+    private final WatermarkStore file;
     private final BiConsumer<String, Throwable> onFatalError;
 
     /** The successive starts whose promises, and all earlier ones, the watermark covers. */
@@ -48,12 +48,16 @@ final class ReplicaWatermark implements AutoCloseable {
     private LogPosition position;
 
     /** The previous watermark if the disk is behind it. The file keeps its term and position until admission, to check the next disk. */
-    private WatermarkFile.Content unreachedWatermark = WatermarkFile.Content.EMPTY;
+    private WatermarkStore.Content unreachedWatermark = WatermarkStore.Content.EMPTY;
 
-    ReplicaWatermark(WatermarkFile file, @Nullable String clusterId, BiConsumer<String, Throwable> onFatalError) {
+    ReplicaWatermark(
+            WatermarkStore file,
+            @Nullable String clusterId,
+            RandomGenerator random,
+            BiConsumer<String, Throwable> onFatalError) {
         this.file = file;
         this.onFatalError = onFatalError;
-        WatermarkFile.Content previous = file.getPreviousContent();
+        WatermarkStore.Content previous = file.getPreviousContent();
         this.clusterId = clusterId;
         // The ID is empty while a cluster is being founded.
         sameCluster = !"".equals(clusterId) && Objects.equals(clusterId, previous.clusterId());
@@ -64,7 +68,7 @@ final class ReplicaWatermark implements AutoCloseable {
                 new ArrayList<>(sameCluster || "".equals(previous.clusterId()) ? previous.incarnations() : List.of());
         incarnation = previous.lastIncarnation() == Incarnations.UNKNOWN
                         || previous.incarnations().contains(previous.lastIncarnation())
-                ? new SecureRandom().nextLong(1, Long.MAX_VALUE)
+                ? random.nextLong(1, Long.MAX_VALUE)
                 : previous.lastIncarnation();
     }
 
@@ -90,7 +94,7 @@ final class ReplicaWatermark implements AutoCloseable {
     /** The other members have confirmed the result of {@link #verifyDisk}. */
     synchronized void continueIncarnations() {
         if (!coveredIncarnations.contains(incarnation)) {
-            unreachedWatermark = WatermarkFile.Content.EMPTY;
+            unreachedWatermark = WatermarkStore.Content.EMPTY;
             coveredIncarnations.add(incarnation);
             if (coveredIncarnations.size() > MAX_INCARNATION_COUNT) {
                 coveredIncarnations.removeFirst();
@@ -175,7 +179,7 @@ final class ReplicaWatermark implements AutoCloseable {
     }
 
     private void writeContent() {
-        writeOrHalt(() -> file.writeContent(new WatermarkFile.Content(
+        writeOrHalt(() -> file.writeContent(new WatermarkStore.Content(
                 getFileTerm(), getFilePosition(), coveredIncarnations, incarnation, memberCount, clusterId)));
     }
 

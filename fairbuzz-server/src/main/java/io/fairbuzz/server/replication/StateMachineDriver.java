@@ -39,7 +39,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     private final RaftNode node;
     private final ReplicatedStateMachine stateMachine;
     private final ReplicationContext context;
-    private final ReplicaRecovery recovery;
+    private final ReplicaAdmission admission;
     private final CommitTracker commitTracker;
     private final RaftRequestSender requestSender;
     private final RunningDigest digest;
@@ -59,7 +59,7 @@ final class StateMachineDriver extends StateMachineAdapter {
             RaftNode node,
             ReplicatedStateMachine stateMachine,
             ReplicationContext context,
-            ReplicaRecovery recovery,
+            ReplicaAdmission admission,
             CommitTracker commitTracker,
             RaftRequestSender requestSender,
             RunningDigest digest,
@@ -69,7 +69,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         this.node = node;
         this.stateMachine = stateMachine;
         this.context = context;
-        this.recovery = recovery;
+        this.admission = admission;
         this.commitTracker = commitTracker;
         this.requestSender = requestSender;
         this.digest = digest;
@@ -103,7 +103,7 @@ final class StateMachineDriver extends StateMachineAdapter {
     public void onApply(Iterator entries) {
         while (entries.hasNext()) {
             commitTracker.recordCommit(entries.getTerm(), entries.getIndex());
-            byte[] data = recovery.skipsEntry(entries.getTerm(), entries.getIndex())
+            byte[] data = admission.skipsEntry(entries.getTerm(), entries.getIndex())
                     ? new byte[0]
                     : convertToArray(entries.getData());
             if (!isInternalEntry(data)) {
@@ -170,7 +170,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         CompletableFuture<Long> stateDigest = stateMachine.readStateDigest();
         if (entry.length >= STORE_CHECKPOINT_PREFIX.length) {
             // A replica that replays its log records no such checkpoint, which would slow its start.
-            stateDigest = recovery.getStage() != Stage.RECOVERED
+            stateDigest = admission.getStage() != Stage.RECOVERED
                     ? new CompletableFuture<>()
                     : stateDigest.thenCombine(
                             stateMachine.readStoreDigest(
@@ -250,7 +250,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         LOG.info("groupId={} is led by this node in term={}", node.getGroupId(), term);
         lastLedTerm = term;
         electionsWon.increment();
-        recovery.recordLeadership(term);
+        admission.recordLeadership(term);
         // Starts the digest of a new log, and covers the last entries of the previous leader.
         started.appendEntry(CHECKPOINT_ENTRY);
         leadership = started;
@@ -286,7 +286,7 @@ final class StateMachineDriver extends StateMachineAdapter {
 
     @Override
     public void onConfigurationCommitted(Configuration configuration) {
-        recovery.recordMembers(RaftNode.listNodeIds(configuration));
+        admission.recordMembers(RaftNode.listNodeIds(configuration));
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.fairbuzz.server.replication;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import io.fairbuzz.core.recovery.Incarnations;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.server.storage.Directories;
@@ -29,22 +28,12 @@ import org.slf4j.LoggerFactory;
  * Stores a {@link ReplicaWatermark} in shared memory, which no disk image or backup contains. The file is three longs
  * (term and log position) and JSON. Where it is unavailable, nothing is stored. Not thread-safe.
  */
-final class WatermarkFile {
+final class WatermarkFile implements WatermarkStore {
     private static final Logger LOG = LoggerFactory.getLogger(WatermarkFile.class);
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
     private static final int HEADER_BYTES = 3 * Long.BYTES;
     private static final Duration MIN_ORPHAN_AGE = Duration.ofMinutes(2);
-
-    record Content(
-            long term,
-            LogPosition position,
-            List<Long> incarnations,
-            long lastIncarnation,
-            int memberCount,
-            @Nullable String clusterId) {
-        static final Content EMPTY = new Content(0, LogPosition.EMPTY, List.of(), Incarnations.UNKNOWN, 0, null);
-    }
 
     private record Body(
             String replicaDirectory,
@@ -108,16 +97,19 @@ final class WatermarkFile {
         return Files.notExists(directory) && !path.endsWith(getFileName(localNodeId, directory));
     }
 
-    Content getPreviousContent() {
+    @Override
+    public Content getPreviousContent() {
         return previousContent;
     }
 
-    void writeWatermark(long term, LogPosition position) throws IOException {
+    @Override
+    public void writeWatermark(long term, LogPosition position) throws IOException {
         writeBytes(encodeHeader(term, position, 0).array());
     }
 
     /** A shorter body leaves bytes after its end, which the decoder ignores. */
-    void writeContent(Content content) throws IOException {
+    @Override
+    public void writeContent(Content content) throws IOException {
         byte[] body = ClusterJson.encodeValue(new Body(
                 replicaDirectory.toString(),
                 content.incarnations(),
@@ -129,7 +121,8 @@ final class WatermarkFile {
                 .array());
     }
 
-    void close() throws IOException {
+    @Override
+    public void close() throws IOException {
         if (openFile != null) {
             openFile.output.close();
             openFile = null;

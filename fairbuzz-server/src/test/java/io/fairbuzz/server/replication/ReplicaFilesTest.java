@@ -109,7 +109,7 @@ class ReplicaFilesTest {
                 List.of(WatermarkFile.findPath("a", replicaDirectory), WatermarkFile.findPath("b", replicaDirectory));
         for (String nodeId : List.of("a", "b")) {
             WatermarkFile file = new WatermarkFile(nodeId, replicaDirectory);
-            file.writeContent(WatermarkFile.Content.EMPTY);
+            file.writeContent(WatermarkStore.Content.EMPTY);
             file.close();
         }
         Files.delete(replicaDirectory);

@@ -381,6 +381,7 @@ class ReplicaRecoveryTest {
         group.startNode("b", MEMBERS);
         long incarnation = ((RaftReplica) group.getReplica("b").log())
                 .getRecovery()
+                .getAdmission()
                 .createReport()
                 .incarnations()
                 .current();
@@ -603,6 +604,7 @@ class ReplicaRecoveryTest {
         ((RaftReplicationService) survivor.service())
                 .setResetListener(() -> resetCounts.add(((RaftReplica) survivor.log())
                         .getRecovery()
+                        .getAdmission()
                         .createReport()
                         .resets()
                         .size()));
@@ -680,7 +682,7 @@ class ReplicaRecoveryTest {
         }
         if (watermark.equals("foreign")) {
             WatermarkFile file = new WatermarkFile("a", group.getDirectory("a"));
-            file.writeContent(new WatermarkFile.Content(1, new LogPosition(1, 1), List.of(1L), 1, 1, "other"));
+            file.writeContent(new WatermarkStore.Content(1, new LogPosition(1, 1), List.of(1L), 1, 1, "other"));
             file.close();
         }
 
@@ -783,7 +785,7 @@ class ReplicaRecoveryTest {
         group.killNodes("a", "b", "c");
         for (String nodeId : MEMBERS) {
             WatermarkFile file = new WatermarkFile(nodeId, group.getDirectory(nodeId));
-            file.writeContent(new WatermarkFile.Content(99, new LogPosition(99, 99), List.of(1L), 1, 3, "other"));
+            file.writeContent(new WatermarkStore.Content(99, new LogPosition(99, 99), List.of(1L), 1, 3, "other"));
             file.close();
         }
 
@@ -802,8 +804,9 @@ class ReplicaRecoveryTest {
             group.getReplica(nodeId).stateMachine().historyLost = true;
         }
         for (String nodeId : founders) {
-            ReplicaRecovery recovery = ((RaftReplica) group.getReplica(nodeId).log()).getRecovery();
-            TestGroup.waitUntil(nodeId + " is admitted", () -> recovery.getStage() == Stage.CATCHING_UP);
+            ReplicaAdmission admission =
+                    ((RaftReplica) group.getReplica(nodeId).log()).getRecovery().getAdmission();
+            TestGroup.waitUntil(nodeId + " is admitted", () -> admission.getStage() == Stage.CATCHING_UP);
         }
 
         group.recoverGroup(founders);

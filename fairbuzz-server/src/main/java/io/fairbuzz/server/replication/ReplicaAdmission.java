@@ -1,0 +1,391 @@
+package io.fairbuzz.server.replication;
+
+import io.fairbuzz.core.model.ResetEpochs;
+import io.fairbuzz.core.recovery.HistoryReset;
+import io.fairbuzz.core.recovery.LogPosition;
+import io.fairbuzz.core.recovery.RecoveryPlan;
+import io.fairbuzz.core.recovery.RecoveryRule;
+import io.fairbuzz.core.recovery.ReplicaReport;
+import io.fairbuzz.core.recovery.Stage;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides how far one replica takes part in its group: applies the {@link RecoveryRule} and an operator's plans to the Raft node and
+ * to the stored state. It has no thread, timer or socket, so a simulation runs it unchanged. Thread-safe. The node's lock is never
+ * requested while the rule's is held.
+ */
+final class ReplicaAdmission {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaAdmission.class);
+
+    /**
+     * @param groupFormed whether the group is known to have had a leader
+     * @param commitIndex see {@link ReplicaReport#commitIndex}
+     * @param tracksCommits see {@link ReplicaReport#tracksCommits}
+     * @param hasLostHistory see {@link ReplicatedStateMachine#hasLostHistory}
+     * @param elapsedMillis the time since the replica's start
+     * @param beforeReset runs before a reset is stored or loaded
+     */
+    record Environment(
+            String localNodeId,
+            List<String> initialMembers,
+            boolean groupFormed,
+            LongSupplier commitIndex,
+            BooleanSupplier tracksCommits,
+            BooleanSupplier hasLostHistory,
+            LongSupplier elapsedMillis,
+            Runnable beforeReset,
+            BiConsumer<String, Throwable> onFatalError) {}
+
+    private final RaftControl node;
+    private final Environment environment;
+    private final String localNodeId;
+    private final List<String> initialMembers;
+    private final MemberHistory history;
+    private final RecoveryFile recoveryFile;
+    private final ReplicaWatermark watermark;
+    private final RecoveryRule rule;
+
+    /** Trails the rule's stage until the adopted term is durable. */
+    private volatile Stage stage = Stage.COLLECTING;
+
+    /** Set once. The stage is then {@link Stage#COLLECTING} until the replica closes. */
+    private volatile @Nullable String exclusionReason;
+
+    private volatile long ledTerm;
+    private volatile int committedMemberCount;
+
+    ReplicaAdmission(
+            RaftControl node,
+            Environment environment,
+            MemberHistory history,
+            RecoveryFile recoveryFile,
+            ReplicaWatermark watermark) {
+        this.node = node;
+        this.environment = environment;
+        this.history = history;
+        this.recoveryFile = recoveryFile;
+        this.watermark = watermark;
+        localNodeId = environment.localNodeId();
+        initialMembers = environment.initialMembers();
+        if (!recoveryFile.getResets().isEmpty()) {
+            environment.beforeReset().run();
+        }
+        rule = new RecoveryRule(localNodeId, initialMembers);
+        // The library elects the only member of a group before any round.
+        if (environment.groupFormed() && initialMembers.size() > 1) {
+            rule.markGroupFormed();
+        }
+    }
+
+    /** The first evaluation adds the local log's members to those to ask, and admits the only member of a group. */
+    void start() {
+        RaftNode.RaftState state = node.readState();
+        // The only member of a group has otherwise elected itself already.
+        if ((state.members().size() > 1 || node.hasDeferredInitialElection())
+                && watermark.isDiskRolledBack(state.term())) {
+            writeOrHalt(recoveryFile::markWiped);
+        }
+        synchronized (rule) {
+            rule.setPreviousIncarnations(watermark.verifyDisk(state.term(), state.lastLogPosition()));
+        }
+        advanceToResetTerm();
+        evaluateRound(List.of(), false);
+    }
+
+    Stage getStage() {
+        return stage;
+    }
+
+    @Nullable
+    String getExclusionReason() {
+        return exclusionReason;
+    }
+
+    List<String> getMissingNodes() {
+        return readRule(RecoveryRule::getMissingNodes);
+    }
+
+    boolean canSupportCandidate(LogPosition position) {
+        List<HistoryReset> resets = recoveryFile.getResets();
+        // Nodes that were declared lost may still be a quorum of the members in their own logs.
+        if (!resets.isEmpty()
+                && position.term() < resets.getLast().term()
+                && !resets.getLast().survivors().contains(localNodeId)) {
+            return false;
+        }
+        return stage != Stage.COLLECTING && readRule(current -> current.canSupportCandidate(position));
+    }
+
+    /** See {@link HistoryReset#skipsEntry}. */
+    boolean skipsEntry(long term, long index) {
+        for (HistoryReset reset : recoveryFile.getResets()) {
+            if (reset.skipsEntry(term, index)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean hasSameResets(ReplicaReport report) {
+        return report.resets().equals(recoveryFile.getResets());
+    }
+
+    /** Returns whether this replica has the reset that began the epoch of {@code term}, or a later one. */
+    boolean knowsEpochOf(long term) {
+        return ResetEpochs.getEpoch(term) <= ResetEpochs.getEpoch(getResetTerm());
+    }
+
+    private long getResetTerm() {
+        List<HistoryReset> resets = recoveryFile.getResets();
+        return resets.isEmpty() ? 0 : resets.getLast().term();
+    }
+
+    /** A replica that skips the later entries of the earlier history must accept none. */
+    private void advanceToResetTerm() {
+        node.advanceTerm(getResetTerm());
+    }
+
+    List<String> getNodesToAsk() {
+        return readRule(RecoveryRule::getNodesToAsk);
+    }
+
+    void addNodeToAsk(String nodeId) {
+        synchronized (rule) {
+            rule.addNodeToAsk(nodeId);
+        }
+    }
+
+    /** This replica has committed its first entry as the leader of {@code term}. */
+    void recordLeadership(long term) {
+        ledTerm = term;
+        watermark.recordMemberCount(committedMemberCount);
+        markCaughtUp();
+    }
+
+    void markCaughtUp() {
+        LogPosition position = node.getLastLogPosition();
+        synchronized (rule) {
+            if (stage != Stage.CATCHING_UP) {
+                return;
+            }
+            rule.markCaughtUp(position);
+            if (rule.getStage() == Stage.RECOVERED) {
+                stage = Stage.RECOVERED;
+                LOG.info(
+                        "groupId={} caught up {} ms after its start",
+                        node.getGroupId(),
+                        environment.elapsedMillis().getAsLong());
+            }
+        }
+    }
+
+    void recordMembers(List<String> members) {
+        writeOrHalt(() -> history.addMembers(members));
+        committedMemberCount = members.size();
+        // A replica that is catching up also commits former memberships.
+        if (members.size() > 1 || stage == Stage.RECOVERED) {
+            watermark.recordMemberCount(members.size());
+        }
+    }
+
+    private void writeOrHalt(IoAction write) {
+        try {
+            write.run();
+        } catch (IOException e) {
+            environment
+                    .onFatalError()
+                    .accept("groupId=" + node.getGroupId() + " cannot record its members or its recovery", e);
+        }
+    }
+
+    ReplicaReport createReport() {
+        // Both are read first, so that the commit index covers them.
+        long reportedLedTerm = ledTerm;
+        boolean tracksCommits = environment.tracksCommits().getAsBoolean();
+        RaftNode.RaftState state = node.readState();
+        return new ReplicaReport(
+                localNodeId,
+                state.term(),
+                state.lastLogPosition(),
+                state.members(),
+                state.oldMembers(),
+                history.getNodeIds(),
+                stage == Stage.RECOVERED ? List.of() : initialMembers,
+                state.leader(),
+                stage,
+                recoveryFile.isWiped(state.lastLogPosition())
+                        || (environment.hasLostHistory().getAsBoolean() && hasAppliedEarlierEntries()),
+                recoveryFile.getResets(),
+                watermark.getIncarnations(),
+                environment.commitIndex().getAsLong(),
+                reportedLedTerm,
+                tracksCommits);
+    }
+
+    /** A replica that was admitted with only empty logs has no entry from before its start to apply. */
+    private boolean hasAppliedEarlierEntries() {
+        return switch (stage) {
+            case COLLECTING -> false;
+            case CATCHING_UP -> readRule(RecoveryRule::getRequiredPosition).equals(LogPosition.EMPTY);
+            case RECOVERED -> true;
+        };
+    }
+
+    /** See {@link RecoveryRule#evaluateRound}. */
+    void evaluateRound(List<ReplicaReport> reports, boolean earlierVotesExpired) {
+        if (!adoptResets(reports)) {
+            return;
+        }
+        ReplicaReport local = createReport();
+        reports.stream()
+                .filter(report -> !report.nodeId().equals(localNodeId))
+                .forEach(report -> watermark.recordPeerReport(
+                        report.nodeId(), report.incarnations().current()));
+        boolean complete;
+        synchronized (rule) {
+            complete = rule.evaluateRound(local, reports, earlierVotesExpired);
+        }
+        if (readRule(RecoveryRule::isDiskCurrent)) {
+            watermark.continueIncarnations();
+        }
+        if (stage == Stage.COLLECTING && complete) {
+            startCatchingUp(local.wiped());
+        }
+    }
+
+    /** Must follow the last round. */
+    void finishRounds() {
+        writeOrHalt(() -> recoveryFile.setRequiredPosition(null));
+    }
+
+    /** Returns why the replica waits, as a log format whose parameters are the group and {@link #getMissingNodes}. */
+    String selectWarningFormat() {
+        if (readRule(RecoveryRule::isQuorumWiped)) {
+            return "groupId={} may have lost rulings with the disks of nodes {}. Restore a disk, or see `fairbuzz recover --help`";
+        }
+        return readRule(RecoveryRule::isGrowthPossible)
+                ? "groupId={} lacks members since a recovery, and this disk may predate their replacement. Start nodes {} or their replacements. If none has joined, repeat `fairbuzz recover`"
+                : "groupId={} cannot take part until nodes {} report. Start them, or see `fairbuzz recover --help`";
+    }
+
+    /** Returns false, and excludes this replica, if joining the history of {@code reports} could overwrite committed entries or merge two histories. Also returns false while {@code reports} offer two histories. */
+    boolean adoptResets(List<ReplicaReport> reports) {
+        if (exclusionReason != null) {
+            return false;
+        }
+        List<HistoryReset> resets = listResets(reports);
+        return recoveryFile.getResets().containsAll(resets)
+                || node.callExclusively(() -> {
+                    ReplicaReport local = createReport();
+                    for (ReplicaReport report : reports) {
+                        if (local.hasEntriesDiscardedBy(report)
+                                || (local.wiped() && local.hasConflictingResets(report))) {
+                            excludeReplica(report.nodeId(), local.term());
+                            return false;
+                        }
+                    }
+                    if (reports.stream().anyMatch(report -> reports.stream().anyMatch(report::hasConflictingResets))) {
+                        return false;
+                    }
+                    storeResets(resets, local);
+                    return true;
+                });
+    }
+
+    private static List<HistoryReset> listResets(List<ReplicaReport> reports) {
+        return reports.stream().flatMap(report -> report.resets().stream()).toList();
+    }
+
+    /** Requires that the node's lock has been held since {@code local} was created. */
+    private void storeResets(List<HistoryReset> resets, ReplicaReport local) {
+        environment.beforeReset().run();
+        writeOrHalt(() -> recoveryFile.addResets(resets));
+        advanceToResetTerm();
+        // A leader commits without that lock. The next start replays the log without the skipped entries.
+        if (environment.commitIndex().getAsLong() > local.commitIndex()) {
+            environment
+                    .onFatalError()
+                    .accept(
+                            "groupId=" + node.getGroupId() + " may have applied an entry that a recovery skips",
+                            new ReplicationException(
+                                    "commitIndex=" + local.commitIndex() + " has advanced during resets=" + resets));
+        }
+    }
+
+    private void excludeReplica(String recoveredNodeId, long term) {
+        String message = "groupId=" + node.getGroupId() + " was recovered on node " + recoveredNodeId
+                + " without this replica, which may hold the only copy of some rulings. Keep this data directory,"
+                + " and start the node with an empty one";
+        LOG.error("{}", message);
+        synchronized (rule) {
+            stage = Stage.COLLECTING;
+            exclusionReason = message;
+        }
+        node.endLeadership(term, message);
+    }
+
+    private void startCatchingUp(boolean wiped) {
+        if (wiped) {
+            writeOrHalt(() -> recoveryFile.setRequiredPosition(readRule(RecoveryRule::getRequiredPosition)));
+        }
+        recordMembers(readRule(RecoveryRule::getMembers));
+        node.adoptTermWithSpentVote(readRule(RecoveryRule::getAdoptedTerm));
+        watermark.recordAdmission(readRule(RecoveryRule::getAdoptedTerm), readRule(RecoveryRule::getRequiredPosition));
+        stage = Stage.CATCHING_UP;
+        // The preferred leader starts an election first. Pre-vote makes that harmless if there is a leader.
+        if (initialMembers.indexOf(localNodeId) == 0) {
+            node.expireLeader();
+        }
+    }
+
+    void applyPlan(RecoveryPlan plan, List<ReplicaReport> reports, List<String> lostNodes) {
+        HistoryReset reset = plan.reset();
+        if (reset != null && !recoveryFile.getResets().contains(reset)) {
+            boolean stored = node.callExclusively(() -> {
+                ReplicaReport local = createReport();
+                if (reset.discardsEntriesOf(local.lastLogPosition(), local.commitIndex())) {
+                    return false;
+                }
+                storeResets(
+                        Stream.concat(listResets(reports).stream(), Stream.of(reset))
+                                .toList(),
+                        local);
+                return true;
+            });
+            if (!stored) {
+                throw new ReplicationException(
+                        "the log of groupId=" + node.getGroupId() + " has grown since its report");
+            }
+        }
+        if (!plan.survivors().contains(localNodeId)) {
+            return;
+        }
+        LOG.warn("groupId={} is recovered by an operator: {}", node.getGroupId(), plan.description());
+        synchronized (rule) {
+            rule.declareLost(lostNodes);
+        }
+        evaluateRound(reports, false);
+        if (stage == Stage.COLLECTING) {
+            throw new ReplicationException(
+                    "groupId=" + node.getGroupId() + " is still waiting for " + getMissingNodes());
+        }
+        if (!plan.newMembers().isEmpty()) {
+            node.resetMembers(plan.newMembers());
+        }
+    }
+
+    private <T> T readRule(Function<RecoveryRule, T> query) {
+        synchronized (rule) {
+            return query.apply(rule);
+        }
+    }
+}
