@@ -41,6 +41,7 @@ public final class Main {
                 new NodeCommand(),
                 new StatusCommand(),
                 new DrainCommand(),
+                new ConfirmDiskCommand(),
                 new RecoverCommand(),
                 new VerifyCommand(),
                 new SealCommand(),

@@ -1,15 +1,11 @@
 package io.fairbuzz.cli;
 
 import io.fairbuzz.cli.cluster.KeysDirectoryOption;
-import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.replication.RecoveryOverride;
-import io.fairbuzz.server.transport.CertificateAuthority;
-import io.fairbuzz.server.transport.NettyNodeTransport;
-import io.fairbuzz.server.transport.NodeCredentials;
 import io.fairbuzz.server.transport.NodeTransport;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,7 +19,8 @@ import picocli.CommandLine.Option;
         name = "recover",
         description = {
             "Restarts replication groups that wait for nodes that are lost for good.",
-            "Rulings that only the lost nodes hold are lost too. Never start those nodes with their old disks again."
+            "Rulings that only the lost nodes hold are lost too. Never start those nodes with their old disks again.",
+            "If most replicas run on their current disks, use confirm-disk, which loses nothing."
         })
 final class RecoverCommand implements Callable<Integer> {
     @Mixin
@@ -59,17 +56,9 @@ final class RecoverCommand implements Callable<Integer> {
         }
         RecoveryOverride override = new RecoveryOverride(
                 lostNodes.stream().map(NodeConfig::parseNodeId).toList(), groupId);
-        List<HostPort> addresses = peers.stream().map(HostPort::parse).toList();
-        NodeCredentials credentials =
-                CertificateAuthority.load(keysDirectory.getPath()).issue("operator");
-        try (NodeTransport transport =
-                new NettyNodeTransport(credentials, _ -> null, null, new SimpleMeterRegistry())) {
-            List<RecoveryOverride.Outcome> outcomes = override.recoverGroups(
-                    transport,
-                    addresses.stream()
-                            .distinct()
-                            .map(HostPort::toUnresolvedAddress)
-                            .toList());
+        List<InetSocketAddress> addresses = OperatorTransport.parseAddresses(peers);
+        try (NodeTransport transport = OperatorTransport.open(keysDirectory)) {
+            List<RecoveryOverride.Outcome> outcomes = override.recoverGroups(transport, addresses);
             outcomes.forEach(outcome -> System.out.println(outcome.groupId() + ": " + outcome.description()));
             return outcomes.stream().allMatch(RecoveryOverride.Outcome::succeeded) ? 0 : 1;
         } catch (IOException e) {

@@ -220,6 +220,8 @@ public final class Node implements AutoCloseable {
                         this::isReady,
                         new LagMeter(meters),
                         new LogSyncMeter(meters))));
+        // Runs before the replicas close.
+        components.push(replication::prepareShutdown);
         transport.listen(peerAddress);
         newAgent.joinCluster();
         newAgent.waitForRecovery(MAX_CLIENT_PORT_DELAY);

@@ -80,6 +80,43 @@ class RecoverCommandIT extends ClusterFixture {
         }
     }
 
+    @Test
+    void confirmedDiskContinuesItsGamesWhileAnotherNodeIsDown() throws Exception {
+        startCluster(3, 3_000);
+        waitUntilHealthy(3);
+        try (HostClient host = new HostClient(getClientOptions("n3"))) {
+            Ruling expectedRuling = playEmptyQuestion(host);
+            cluster.killNode("n1");
+            cluster.killNode("n2");
+            deleteWatermarks("n2");
+            cluster.restartNode("n2");
+            waitForStatus(
+                    "the advice",
+                    status -> status.risks().stream()
+                            .anyMatch(risk ->
+                                    risk.startsWith("Start node n1") && risk.contains("fairbuzz confirm-disk")));
+
+            assertThat(runConfirmDisk("n2", false)).isEqualTo(2);
+            assertThat(runConfirmDisk("n1", true)).as("for a node that is down").isEqualTo(1);
+            assertThat(runConfirmDisk("n2", true)).isZero();
+
+            assertThat(host.awaitRuling(expectedRuling.roomId(), 1).join()).isEqualTo(expectedRuling);
+            String nextTarget = "/v1/rooms/" + expectedRuling.roomId() + "/questions/2/ruling";
+            assertThat(host.sendWithRetry("GET", nextTarget, null).join().status())
+                    .as("not data_may_be_lost")
+                    .isEqualTo(404);
+        }
+    }
+
+    private int runConfirmDisk(String nodeId, boolean acceptDataLoss) {
+        return Main.createCommandLine()
+                .execute(
+                        "confirm-disk",
+                        "--keys-dir=" + directory.resolve("keys"),
+                        "--peers=" + peerAddresses.get(nodeId),
+                        "--accept-data-loss=" + acceptDataLoss);
+    }
+
     /** Has the effect of a reboot, after which a replica cannot prove that its disk is current. */
     private void deleteWatermarks(String nodeId) throws IOException {
         String dataDirectory = directory.resolve(nodeId).toRealPath() + "/";

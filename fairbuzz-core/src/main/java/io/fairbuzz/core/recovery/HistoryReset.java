@@ -7,8 +7,7 @@ import java.util.List;
  * may exist that the group no longer has.
  *
  * @param basePosition the end of the best surviving log
- * @param commitIndex the last index to apply: the highest that a survivor knew to be committed, or that of {@code basePosition} if a
- *     quorum of intact disks may have committed more
+ * @param commitIndex the last index to apply, which is known to be committed. Release 0.4.0 could store that of {@code basePosition} instead
  * @param term exceeds every term of the earlier history, and no term of the new one
  * @param survivors the nodes that elect the first leader of the new history
  */

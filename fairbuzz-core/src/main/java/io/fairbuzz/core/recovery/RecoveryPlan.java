@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param survivors the replicas that stop waiting for the lost nodes
  * @param newMembers empty if the members stay
- * @param reset null if the surviving disks hold every committed entry
+ * @param reset null if disks that are known to be current hold every committed entry
  */
 public record RecoveryPlan(
         boolean feasible,
@@ -57,8 +58,7 @@ public record RecoveryPlan(
         }
 
         RecoveryRule rule = new RecoveryRule(best.nodeId(), members);
-        rule.declareLost(lostNodes);
-        rule.evaluateRound(best, reports, false);
+        rule.evaluateOverride(best, reports, lostNodes);
         Set<String> missingNodes = new TreeSet<>(survivors);
         if (quorumLost) {
             // The best log may be that of a removed replica, which does not know its successor.
@@ -71,30 +71,27 @@ public record RecoveryPlan(
                     + ", which must run a replica and be in --peers, or be declared lost");
         }
 
-        if (quorumLost) {
-            // A replica that was being added or removed can hold more than any surviving member.
+        // A replica that was being added or removed can hold more than any surviving member.
+        boolean membersChange = quorumLost || (historyLost && !survivors.contains(best.nodeId()));
+        if (membersChange) {
             survivors.add(best.nodeId());
         }
         List<String> survivorList = List.copyOf(survivors);
         HistoryReset reset = null;
         if (historyLost || (rule.isGrowthPossible() && !hasLeader && !waitingNodes.isEmpty())) {
             long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
-            long commitIndex = isCommitTracked(best.lastLogPosition(), reports)
-                            && canSkipUnconfirmedEntries(memberSets, reports, lostNodes, maxTerm)
-                    ? reports.stream()
-                            .mapToLong(ReplicaReport::commitIndex)
-                            .max()
-                            .orElseThrow()
-                    : best.lastLogPosition().index();
             reset = new HistoryReset(
-                    best.lastLogPosition(), commitIndex, ResetEpochs.createResetTerm(maxTerm, random), survivorList);
+                    best.lastLogPosition(),
+                    findCommitIndex(best, memberSets, reports),
+                    ResetEpochs.createResetTerm(maxTerm, random),
+                    survivorList);
         }
         Set<String> unlistedNodes = new TreeSet<>(reset == null && !quorumLost ? waitingNodes : survivors);
         unlistedNodes.removeAll(peerNodes);
         if (!unlistedNodes.isEmpty()) {
             return createRefusal("--peers lacks the running members " + unlistedNodes);
         }
-        if (quorumLost) {
+        if (membersChange) {
             return new RecoveryPlan(
                     true,
                     "had lost its quorum; its members are now " + survivors + describeSkippedEntries(reset),
@@ -110,20 +107,26 @@ public record RecoveryPlan(
     }
 
     /**
-     * Returns false if an entry after every reported commit index may have been published although only a minority of the disks has
-     * lost data. The running leader of {@code maxTerm} knows of every commit, unless a quorum has lost a later term.
+     * Returns the last index of the best log that is known to be committed: a replica has learned of its commit, or a quorum has
+     * stored it without leaving its term. Either holds also if the reporting disks are old copies.
      */
-    private static boolean canSkipUnconfirmedEntries(
-            List<List<String>> memberSets, List<ReplicaReport> reports, List<String> lostNodes, long maxTerm) {
-        return memberSets.stream().anyMatch(memberSet -> containsQuorum(memberSet, listLostDisks(reports, lostNodes)))
-                || reports.stream().anyMatch(report -> report.ledTerm() == maxTerm);
-    }
-
-    /** Without a record of its commits, a log's unconfirmed entries include any number of published ones. */
-    private static boolean isCommitTracked(LogPosition position, List<ReplicaReport> reports) {
-        return reports.stream()
-                .anyMatch(report ->
-                        report.tracksCommits() && report.lastLogPosition().equals(position));
+    private static long findCommitIndex(
+            ReplicaReport best, List<List<String>> memberSets, List<ReplicaReport> reports) {
+        long lastTerm = best.lastLogPosition().term();
+        List<ReplicaReport> holders = reports.stream()
+                .filter(report ->
+                        report.term() == lastTerm && report.lastLogPosition().term() == lastTerm)
+                .toList();
+        LongStream replicatedIndexes = holders.stream()
+                .mapToLong(report -> report.lastLogPosition().index())
+                .filter(index -> {
+                    List<String> nodeIds = listNodes(
+                            holders, report -> report.lastLogPosition().index() >= index);
+                    return memberSets.stream().allMatch(memberSet -> containsQuorum(memberSet, nodeIds));
+                });
+        return LongStream.concat(reports.stream().mapToLong(ReplicaReport::commitIndex), replicatedIndexes)
+                .max()
+                .orElseThrow();
     }
 
     private static String describeSkippedEntries(@Nullable HistoryReset reset) {
@@ -142,8 +145,9 @@ public record RecoveryPlan(
             // A recovering replica may have an old disk, and the lost member's log can no longer show that.
             untrustedNodes.addAll(listNodes(
                     reports,
-                    report ->
-                            report.stage() == Stage.COLLECTING || (report.stage() == Stage.CATCHING_UP && !hasLeader)));
+                    report -> !report.diskCurrent()
+                            && (report.stage() == Stage.COLLECTING
+                                    || (report.stage() == Stage.CATCHING_UP && !hasLeader))));
         }
         return containsQuorum(memberSet, untrustedNodes);
     }
@@ -155,7 +159,12 @@ public record RecoveryPlan(
 
     private static List<String> listLostDisks(List<ReplicaReport> reports, List<String> lostNodes) {
         List<String> nodeIds = new ArrayList<>(lostNodes);
-        nodeIds.addAll(listNodes(reports, ReplicaReport::wiped));
+        boolean hasEntries =
+                reports.stream().anyMatch(report -> report.lastLogPosition().index() > 0);
+        nodeIds.addAll(listNodes(
+                reports,
+                report -> report.wiped()
+                        || (hasEntries && report.lastLogPosition().index() == 0)));
         return nodeIds;
     }
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a replica that has just started may take part in its Raft group. One instance for each start; not
@@ -27,14 +28,14 @@ public final class RecoveryRule {
     private final Set<String> nodesToAsk = new TreeSet<>();
     private final Set<String> missingNodes = new TreeSet<>();
     private final Set<String> lostNodes = new TreeSet<>();
+    private final List<DiskProof> diskProofs = new ArrayList<>();
     private Stage stage = Stage.COLLECTING;
     private long adoptedTerm;
     private boolean groupFormed;
-    private boolean dataLossAccepted;
+    private boolean overriding;
     private boolean quorumWiped;
     private boolean growthPossible;
-    private Set<Long> previousIncarnations = Set.of();
-    private boolean diskCurrent;
+    private @Nullable DiskProof confirmedProof;
     private LogPosition minCandidatePosition = LogPosition.EMPTY;
     private List<String> members;
 
@@ -107,20 +108,23 @@ public final class RecoveryRule {
         groupFormed = true;
     }
 
-    /**
-     * The disk holds every vote and acknowledgement up to the end of {@code incarnations}. It is current if a quorum has
-     * run throughout and seen no other start since, because a start on another disk would have needed a report from one of them.
-     */
-    public void setPreviousIncarnations(Collection<Long> incarnations) {
-        previousIncarnations = Set.copyOf(incarnations);
+    public void addDiskProof(DiskProof proof) {
+        diskProofs.add(proof);
     }
 
-    /** Returns whether a round has confirmed {@link #setPreviousIncarnations}. */
-    public boolean isDiskCurrent() {
-        return diskCurrent;
+    /** The operator's statement that the disk is current, in place of a proof. */
+    public void declareDiskCurrent() {
+        if (confirmedProof == null) {
+            confirmedProof = new DiskProof(List.of(), List.of());
+        }
     }
 
-    /** Returns whether the last round failed because a quorum was wiped, which only {@link #declareLost} overrides. */
+    /** Returns null unless the disk is known to be current. */
+    public @Nullable DiskProof getConfirmedProof() {
+        return confirmedProof;
+    }
+
+    /** Returns whether the last round failed because a quorum was wiped, which only {@link #evaluateOverride} overrides. */
     public boolean isQuorumWiped() {
         return quorumWiped;
     }
@@ -135,11 +139,20 @@ public final class RecoveryRule {
         return minCandidatePosition;
     }
 
-    /** The operator's override: stop waiting for {@code nodeIds}, and lose whatever only they or wiped disks held. */
-    public void declareLost(Collection<String> nodeIds) {
-        lostNodes.clear();
+    /**
+     * Evaluates the reports from which an operator's recovery was planned, without waiting for {@code nodeIds}. That loses whatever only
+     * they or wiped disks held. The override covers no later round, which may lack a survivor. These reports confirm no {@link DiskProof},
+     * because their senders may not have seen this start.
+     */
+    public boolean evaluateOverride(ReplicaReport local, Collection<ReplicaReport> others, Collection<String> nodeIds) {
         lostNodes.addAll(nodeIds);
-        dataLossAccepted = true;
+        overriding = true;
+        try {
+            return evaluateRound(local, others, false);
+        } finally {
+            lostNodes.clear();
+            overriding = false;
+        }
     }
 
     /**
@@ -171,13 +184,16 @@ public final class RecoveryRule {
             List<String> fullMembers = findFullMembersIfGrowthIsPossible(best, reports);
             addOtherNodes(nodesToAsk, fullMembers);
             // An only member is its own confirming quorum, so the other nodes first get time to report a later log.
-            diskCurrent |= !previousIncarnations.isEmpty()
-                    && (fullMembers.isEmpty() || earlierVotesExpired)
-                    && memberSets.stream().allMatch(memberSet -> hasConfirmingQuorum(memberSet, reports));
+            if (confirmedProof == null && !overriding && (fullMembers.isEmpty() || earlierVotesExpired)) {
+                confirmedProof = diskProofs.stream()
+                        .filter(proof -> isConfirmed(proof, memberSets, reports.values()))
+                        .findFirst()
+                        .orElse(null);
+            }
             for (List<String> memberSet : memberSets) {
                 requireQuorumIntersection(memberSet, reports, earlierVotesExpired);
             }
-            growthPossible = !fullMembers.isEmpty() && !diskCurrent;
+            growthPossible = !fullMembers.isEmpty() && confirmedProof == null;
             if (growthPossible) {
                 requireOverride(best, fullMembers, reports);
             }
@@ -270,21 +286,24 @@ public final class RecoveryRule {
         Stream.concat(best.members().stream(), fullMembers.stream())
                 .filter(nodeId -> !reports.containsKey(nodeId) && !lostNodes.contains(nodeId))
                 .forEach(missingNodes::add);
-        if (!dataLossAccepted && missingNodes.isEmpty()) {
+        if (!overriding && missingNodes.isEmpty()) {
             addOtherNodes(missingNodes, fullMembers);
         }
     }
 
-    private boolean hasConfirmingQuorum(List<String> memberSet, Map<String, ReplicaReport> reports) {
-        long confirmationCount = reports.values().stream()
-                .filter(report -> memberSet.contains(report.nodeId()))
-                .filter(report -> report.nodeId().equals(localNodeId)
-                        || (report.stage() == Stage.RECOVERED
-                                && previousIncarnations.contains(report.incarnations()
-                                        .previousByNode()
-                                        .getOrDefault(localNodeId, Incarnations.UNKNOWN))))
-                .count();
-        return memberSet.isEmpty() || confirmationCount > memberSet.size() / 2;
+    private boolean isConfirmed(DiskProof proof, List<List<String>> memberSets, Collection<ReplicaReport> reports) {
+        List<String> confirmingNodes = reports.stream()
+                .filter(report -> report.nodeId().equals(localNodeId) || proof.isConfirmedBy(report, localNodeId))
+                .map(ReplicaReport::nodeId)
+                .toList();
+        return !proof.incarnations().isEmpty()
+                && confirmingNodes.containsAll(proof.witnesses())
+                && memberSets.stream()
+                        .allMatch(memberSet -> memberSet.isEmpty()
+                                || memberSet.stream()
+                                                .filter(confirmingNodes::contains)
+                                                .count()
+                                        > memberSet.size() / 2);
     }
 
     /**
@@ -298,7 +317,7 @@ public final class RecoveryRule {
                 .filter(nodeId -> !reports.containsKey(nodeId))
                 .toList();
         boolean isMember = memberSet.contains(localNodeId);
-        boolean intersectsEveryQuorum = (diskCurrent && earlierVotesExpired)
+        boolean intersectsEveryQuorum = (confirmedProof != null && earlierVotesExpired)
                 || intersectsEveryQuorum(memberSet, isMember ? computeMinoritySize(memberSet) : 0, reports);
         // A silent member may still be a candidate that holds a vote of this replica's previous process.
         if (!intersectsEveryQuorum || (isMember && !earlierVotesExpired)) {
@@ -330,7 +349,7 @@ public final class RecoveryRule {
                 .map(ReplicaReport::nodeId)
                 .filter(memberSet::contains)
                 .toList();
-        if (!dataLossAccepted && wipedNodes.size() > memberSet.size() / 2) {
+        if (!overriding && wipedNodes.size() > memberSet.size() / 2) {
             quorumWiped = true;
             missingNodes.addAll(wipedNodes);
         }

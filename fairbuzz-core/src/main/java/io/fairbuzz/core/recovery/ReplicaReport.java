@@ -1,6 +1,7 @@
 package io.fairbuzz.core.recovery;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param initialMembers the members that the replica was started with; empty once it has caught up
  * @param leader the leader that the replica is, or currently hears from
  * @param wiped whether the replica began with an empty disk, or one that is known to have lost data, and has yet to reach the log that it may have acknowledged
- * @param resets the resets in this replica's history; null from a release before 0.4.0
- * @param incarnations null from a release before 0.4.0
- * @param commitIndex a lower bound of the committed part of this log; 0 from a release before 0.4.0
- * @param ledTerm the last term in which the reporting process has committed an entry as the leader, or 0
- * @param tracksCommits false if {@code commitIndex} may be far behind what this replica has applied, as on the disk of a release before 0.4.0
+ * @param resets the resets in this replica's history
+ * @param commitIndex a lower bound of the committed part of this log
+ * @param diskCurrent whether a proof or an operator has shown that this start has a current disk
+ * @param promisesByNode for each other node, the latest term in which its messages have shown a stored state, and the length of its log
+ *     in that term; null from release 0.4.0
  */
 public record ReplicaReport(
         String nodeId,
@@ -34,11 +35,10 @@ public record ReplicaReport(
         List<HistoryReset> resets,
         Incarnations incarnations,
         long commitIndex,
-        long ledTerm,
-        boolean tracksCommits) {
+        boolean diskCurrent,
+        Map<String, LogPosition> promisesByNode) {
     public ReplicaReport {
-        resets = Objects.requireNonNullElse(resets, List.of());
-        incarnations = Objects.requireNonNullElse(incarnations, Incarnations.NONE);
+        promisesByNode = Objects.requireNonNullElse(promisesByNode, Map.of());
     }
 
     /** The report of a replica that was neither wiped nor reset. */
@@ -66,8 +66,8 @@ public record ReplicaReport(
                 List.of(),
                 Incarnations.NONE,
                 0,
-                0,
-                false);
+                false,
+                Map.of());
     }
 
     /** Returns whether each of the two replicas has a reset that the other lacks. */

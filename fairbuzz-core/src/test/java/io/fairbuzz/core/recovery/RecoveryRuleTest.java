@@ -169,13 +169,15 @@ class RecoveryRuleTest {
     void overrideWaivesOnlyTheLostNodes() {
         RecoveryRule rule = new RecoveryRule("a", parseNodes("abc"));
         ReplicaReport local = createReport("a", 2, "abc");
-        rule.declareLost(List.of("c"));
         rule.markCaughtUp();
 
-        assertThat(rule.evaluateRound(local, List.of(), true)).isFalse();
+        assertThat(rule.evaluateOverride(local, List.of(), List.of("c"))).isFalse();
         assertThat(rule.getStage()).isEqualTo(Stage.COLLECTING);
-        assertThat(rule.evaluateRound(local, createReports("b", 5, "abc"), false))
+        assertThat(rule.evaluateOverride(local, createReports("b", 5, "abc"), List.of("c")))
                 .isTrue();
+        assertThat(rule.evaluateRound(local, createReports("b", 2, "abc"), true))
+                .as("a later round")
+                .isFalse();
         assertThat(rule.canSupportCandidate(local.lastLogPosition())).isFalse();
     }
 
@@ -192,7 +194,7 @@ class RecoveryRuleTest {
     void currentDiskNeedsOnlyAQuorumThatSawNoOtherStart(
             String members, String reporters, long seenIncarnation, boolean earlierVotesExpired, boolean expected) {
         RecoveryRule rule = new RecoveryRule("a", parseNodes(members));
-        rule.setPreviousIncarnations(List.of(6L, 7L));
+        rule.addDiskProof(new DiskProof(List.of(6L, 7L), List.of()));
         List<ReplicaReport> reports = parseNodes(reporters).stream()
                 .map(nodeId -> new ReplicaReport(
                         nodeId,
@@ -208,8 +210,8 @@ class RecoveryRuleTest {
                         List.of(),
                         new Incarnations(1, Map.of("a", seenIncarnation)),
                         0,
-                        0,
-                        false))
+                        false,
+                        Map.of()))
                 .toList();
 
         assertThat(rule.evaluateRound(createReport("a", 5, members), reports, earlierVotesExpired))
@@ -290,8 +292,8 @@ class RecoveryRuleTest {
                         List.of(),
                         Incarnations.NONE,
                         0,
-                        0,
-                        false))
+                        false,
+                        Map.of()))
                 .toList();
         RecoveryRule rule = new RecoveryRule("a", members);
 

@@ -45,13 +45,16 @@ final class StatusBuilder {
         StatusBuilder builder = new StatusBuilder(map, reports, controlLeader);
         builder.addClusterRisks(config);
         List<ShardStatus> shards = new ArrayList<>();
+        List<ShardStatus> groups = new ArrayList<>();
         for (Assignment assignment : map.getAssignments()) {
             ShardStatus status = builder.describeGroup(assignment);
+            groups.add(status);
             if (!assignment.isControlGroup() && !builder.isUnableToForm(assignment)) {
                 builder.countShard(status);
                 shards.add(status);
             }
         }
+        UnprovenDiskRisk.describeRisk(groups).ifPresent(builder.risks::addFirst);
         List<ShardStatus> writableShards =
                 shards.stream().filter(shard -> !shard.readOnly()).toList();
         long unavailableCount = writableShards.stream()

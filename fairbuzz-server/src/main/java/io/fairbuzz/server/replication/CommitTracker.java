@@ -11,13 +11,11 @@ final class CommitTracker implements AutoCloseable {
     private final LogPosition storedPosition;
     private long lastCheckpointIndex;
     private volatile long loadedCommitIndex;
-    private volatile boolean tracking;
 
     CommitTracker(RaftNode node, CommitFile file) throws IOException {
         this.node = node;
         this.file = file;
         storedPosition = file.readPosition();
-        tracking = !storedPosition.equals(LogPosition.EMPTY);
     }
 
     /** Takes each entry of the stored log in order, before the node starts. */
@@ -37,15 +35,9 @@ final class CommitTracker implements AutoCloseable {
 
     /** Does not block. */
     void recordCommit(long term, long index) {
-        tracking = true;
         if (index > loadedCommitIndex) {
             file.scheduleWrite(new LogPosition(term, index));
         }
-    }
-
-    /** See {@link io.fairbuzz.core.recovery.ReplicaReport#tracksCommits}. */
-    boolean isTracking() {
-        return tracking;
     }
 
     /** Waits for the node's lock. */

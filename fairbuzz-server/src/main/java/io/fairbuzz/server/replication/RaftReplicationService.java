@@ -20,10 +20,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,6 +83,9 @@ public final class RaftReplicationService implements ReplicationService {
                 MessageType.RAFT_OVERRIDE,
                 (_, payload) -> CompletableFuture.supplyAsync(() -> inventorySource.get(), context.blockingExecutor())
                         .thenCompose(inventory -> handleOverride(payload, inventory)));
+        transport.registerRequestHandler(
+                MessageType.RAFT_DISK_CONFIRMATION,
+                (_, _) -> CompletableFuture.supplyAsync(this::handleDiskConfirmation, context.blockingExecutor()));
         transport.registerRequestHandler(MessageType.RAFT_DIGEST, (_, payload) -> handleDigestRequest(payload));
         transport.addDisconnectListener(
                 nodeId -> replicas.values().forEach(replica -> replica.handleDisconnect(nodeId)));
@@ -180,18 +183,16 @@ public final class RaftReplicationService implements ReplicationService {
     private CompletableFuture<byte[]> handleOverride(byte[] payload, NodeInventory inventory) {
         RecoveryOverride.Request request = RecoveryMessages.decode(payload, RecoveryOverride.Request.class);
         RecoveryOverride override = request.override();
-        if (override == null) {
-            throw new ReplicationException("this node requires the recover command of release 0.4.0 or later");
+        if (override == null || request.version() < RecoveryOverride.VERSION) {
+            throw new ReplicationException("this node requires the recover command of release 0.5.0 or later");
         }
         if (override.lostNodes().contains(context.transport().getLocalNodeId())) {
             throw new ReplicationException("node " + context.transport().getLocalNodeId() + " is running");
         }
-        if ((replicas.isEmpty() && inventory.hasStoredReplicas()) || replicas.size() < groupIds.size()) {
-            throw new ReplicationException("the node has not started its stored replicas yet");
-        }
+        requireStartedReplicas(inventory);
         Map<String, RecoveryOverride.GroupPlan> plans = request.plans();
         if (plans == null) {
-            return createNodeReport(override.groupId(), inventory).thenApply(RecoveryMessages::encode);
+            return createNodeReport(override, inventory).thenApply(RecoveryMessages::encode);
         }
         if (request.incarnation() != incarnation) {
             throw new ReplicationException("the node has restarted since its report");
@@ -205,14 +206,28 @@ public final class RaftReplicationService implements ReplicationService {
                 .thenApply(_ -> new byte[0]);
     }
 
+    private byte[] handleDiskConfirmation() {
+        requireStartedReplicas(inventorySource.get());
+        return RecoveryMessages.encode(DiskConfirmation.confirmLocalDisk(
+                context.transport().getLocalNodeId(),
+                replicas.values().stream().map(RaftReplica::getRecovery).toList()));
+    }
+
+    private void requireStartedReplicas(NodeInventory inventory) {
+        if ((replicas.isEmpty() && inventory.hasStoredReplicas()) || replicas.size() < groupIds.size()) {
+            throw new ReplicationException("the node has not started its stored replicas yet");
+        }
+    }
+
     private CompletableFuture<RecoveryOverride.NodeReport> createNodeReport(
-            @Nullable String onlyGroupId, NodeInventory inventory) {
+            RecoveryOverride override, NodeInventory inventory) {
+        String onlyGroupId = override.groupId();
         Map<String, List<ReplicaReport>> reportsByGroup = new ConcurrentHashMap<>();
         return CompletableFuture.allOf(replicas.entrySet().stream()
                         .filter(replica -> onlyGroupId == null || onlyGroupId.equals(replica.getKey()))
                         .map(replica -> replica.getValue()
                                 .getRecovery()
-                                .collectAllReports()
+                                .collectAllReports(override.lostNodes())
                                 .thenAccept(reports -> reportsByGroup.put(replica.getKey(), reports)))
                         .toArray(CompletableFuture[]::new))
                 .thenApply(_ -> new RecoveryOverride.NodeReport(
@@ -260,6 +275,15 @@ public final class RaftReplicationService implements ReplicationService {
                     "nodeId=" + context.transport().getLocalNodeId() + " has no replica of groupId=" + groupId);
         }
         return replica;
+    }
+
+    /** Lets each replica that closes afterwards store a {@link ShutdownToken}. Blocks for up to 3 s. */
+    public void prepareShutdown() {
+        CompletableFuture.allOf(replicas.values().stream()
+                        .map(replica -> replica.getRecovery().prepareShutdown())
+                        .toArray(CompletableFuture[]::new))
+                .completeOnTimeout(null, 3, TimeUnit.SECONDS)
+                .join();
     }
 
     @Override

@@ -28,19 +28,25 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecoveryOverride(
         List<String> lostNodes, @Nullable String groupId) {
+    /** The command of release 0.4.0 states no version. Its plans can apply entries that were never committed. */
+    static final int VERSION = 5;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     /** The effect on one group. */
     public record Outcome(String groupId, boolean succeeded, String description) {}
 
     /**
-     * Asks for a {@link NodeReport}, or with {@code plans} applies them. A release before 0.4.0 fails on it.
+     * Asks for a {@link NodeReport}, or with {@code plans} applies them.
      *
      * @param override null from the command of a release before 0.4.0
      * @param incarnation that of the node's report, because the plans are invalid after a restart
      */
     record Request(
-            @Nullable RecoveryOverride override, @Nullable Map<String, GroupPlan> plans, long incarnation) {}
+            @Nullable RecoveryOverride override,
+            @Nullable Map<String, GroupPlan> plans,
+            long incarnation,
+            int version) {}
 
     record NodeReport(
             String nodeId,
@@ -59,7 +65,7 @@ public record RecoveryOverride(
         List<NodeReport> nodes = sendRequests(
                         transport,
                         peers,
-                        _ -> new Request(this, null, 0),
+                        _ -> new Request(this, null, 0, VERSION),
                         "Nothing was changed. Every peer must run release 0.4.0 or later")
                 .stream()
                 .map(payload -> RecoveryMessages.decode(payload, NodeReport.class))
@@ -79,7 +85,7 @@ public record RecoveryOverride(
             sendRequests(
                     transport,
                     peers,
-                    index -> new Request(this, plans, nodes.get(index).incarnation()),
+                    index -> new Request(this, plans, nodes.get(index).incarnation(), VERSION),
                     "The recovery was interrupted after it had begun. Repeat the command");
         }
         List<Outcome> outcomes = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.fairbuzz.server.replication;
 
 import io.fairbuzz.core.model.ResetEpochs;
+import io.fairbuzz.core.recovery.DiskProof;
 import io.fairbuzz.core.recovery.HistoryReset;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.core.recovery.RecoveryPlan;
@@ -8,15 +9,19 @@ import io.fairbuzz.core.recovery.RecoveryRule;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.core.recovery.Stage;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides how far one replica takes part in its group: applies the {@link RecoveryRule} and an operator's plans to the Raft node and
@@ -24,12 +29,9 @@ import org.slf4j.LoggerFactory;
  * requested while the rule's is held.
  */
 final class ReplicaAdmission {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaAdmission.class);
-
     /**
      * @param groupFormed whether the group is known to have had a leader
      * @param commitIndex see {@link ReplicaReport#commitIndex}
-     * @param tracksCommits see {@link ReplicaReport#tracksCommits}
      * @param hasLostHistory see {@link ReplicatedStateMachine#hasLostHistory}
      * @param elapsedMillis the time since the replica's start
      * @param beforeReset runs before a reset is stored or loaded
@@ -37,11 +39,12 @@ final class ReplicaAdmission {
     record Environment(
             String localNodeId,
             List<String> initialMembers,
+            ReplicationOptions options,
             boolean groupFormed,
             LongSupplier commitIndex,
-            BooleanSupplier tracksCommits,
             BooleanSupplier hasLostHistory,
             LongSupplier elapsedMillis,
+            Logger logger,
             Runnable beforeReset,
             BiConsumer<String, Throwable> onFatalError) {}
 
@@ -52,7 +55,11 @@ final class ReplicaAdmission {
     private final MemberHistory history;
     private final RecoveryFile recoveryFile;
     private final ReplicaWatermark watermark;
+    private final StoredValue<ShutdownToken> tokenFile;
     private final RecoveryRule rule;
+
+    /** See {@link ReplicaReport#promisesByNode}. */
+    private final Map<String, LogPosition> promisesByNode = new ConcurrentHashMap<>();
 
     /** Trails the rule's stage until the adopted term is durable. */
     private volatile Stage stage = Stage.COLLECTING;
@@ -60,7 +67,6 @@ final class ReplicaAdmission {
     /** Set once. The stage is then {@link Stage#COLLECTING} until the replica closes. */
     private volatile @Nullable String exclusionReason;
 
-    private volatile long ledTerm;
     private volatile int committedMemberCount;
 
     ReplicaAdmission(
@@ -68,11 +74,13 @@ final class ReplicaAdmission {
             Environment environment,
             MemberHistory history,
             RecoveryFile recoveryFile,
+            StoredValue<ShutdownToken> tokenFile,
             ReplicaWatermark watermark) {
         this.node = node;
         this.environment = environment;
         this.history = history;
         this.recoveryFile = recoveryFile;
+        this.tokenFile = tokenFile;
         this.watermark = watermark;
         localNodeId = environment.localNodeId();
         initialMembers = environment.initialMembers();
@@ -87,15 +95,24 @@ final class ReplicaAdmission {
     }
 
     /** The first evaluation adds the local log's members to those to ask, and admits the only member of a group. */
-    void start() {
+    void start() throws IOException {
         RaftNode.RaftState state = node.readState();
         // The only member of a group has otherwise elected itself already.
         if ((state.members().size() > 1 || node.hasDeferredInitialElection())
                 && watermark.isDiskRolledBack(state.term())) {
             writeOrHalt(recoveryFile::markWiped);
         }
+        if (node.hasDeferredInitialElection()) {
+            watermark.requireLease(environment.options().getSoleMemberLeaseMillis());
+        }
+        ShutdownToken token = tokenFile.read();
         synchronized (rule) {
-            rule.setPreviousIncarnations(watermark.verifyDisk(state.term(), state.lastLogPosition()));
+            rule.addDiskProof(watermark.verifyDisk(state.term(), state.lastLogPosition()));
+            if (token != null
+                    && !watermark.isDiskBehind()
+                    && token.isReachedBy(state.term(), state.lastLogPosition())) {
+                rule.addDiskProof(token.proof());
+            }
         }
         advanceToResetTerm();
         evaluateRound(List.of(), false);
@@ -164,9 +181,8 @@ final class ReplicaAdmission {
         }
     }
 
-    /** This replica has committed its first entry as the leader of {@code term}. */
-    void recordLeadership(long term) {
-        ledTerm = term;
+    /** This replica has committed its first entry as the leader of a term. */
+    void recordLeadership() {
         watermark.recordMemberCount(committedMemberCount);
         markCaughtUp();
     }
@@ -180,10 +196,12 @@ final class ReplicaAdmission {
             rule.markCaughtUp(position);
             if (rule.getStage() == Stage.RECOVERED) {
                 stage = Stage.RECOVERED;
-                LOG.info(
-                        "groupId={} caught up {} ms after its start",
-                        node.getGroupId(),
-                        environment.elapsedMillis().getAsLong());
+                environment
+                        .logger()
+                        .info(
+                                "groupId={} caught up {} ms after its start",
+                                node.getGroupId(),
+                                environment.elapsedMillis().getAsLong());
             }
         }
     }
@@ -208,9 +226,6 @@ final class ReplicaAdmission {
     }
 
     ReplicaReport createReport() {
-        // Both are read first, so that the commit index covers them.
-        long reportedLedTerm = ledTerm;
-        boolean tracksCommits = environment.tracksCommits().getAsBoolean();
         RaftNode.RaftState state = node.readState();
         return new ReplicaReport(
                 localNodeId,
@@ -227,8 +242,8 @@ final class ReplicaAdmission {
                 recoveryFile.getResets(),
                 watermark.getIncarnations(),
                 environment.commitIndex().getAsLong(),
-                reportedLedTerm,
-                tracksCommits);
+                readRule(RecoveryRule::getConfirmedProof) != null,
+                Map.copyOf(promisesByNode));
     }
 
     /** A replica that was admitted with only empty logs has no entry from before its start to apply. */
@@ -242,6 +257,11 @@ final class ReplicaAdmission {
 
     /** See {@link RecoveryRule#evaluateRound}. */
     void evaluateRound(List<ReplicaReport> reports, boolean earlierVotesExpired) {
+        evaluateReports(reports, local -> rule.evaluateRound(local, reports, earlierVotesExpired));
+    }
+
+    /** {@code evaluation} takes the local report, and runs under the rule's lock. */
+    private void evaluateReports(List<ReplicaReport> reports, Predicate<ReplicaReport> evaluation) {
         if (!adoptResets(reports)) {
             return;
         }
@@ -252,10 +272,11 @@ final class ReplicaAdmission {
                         report.nodeId(), report.incarnations().current()));
         boolean complete;
         synchronized (rule) {
-            complete = rule.evaluateRound(local, reports, earlierVotesExpired);
+            complete = evaluation.test(local);
         }
-        if (readRule(RecoveryRule::isDiskCurrent)) {
-            watermark.continueIncarnations();
+        DiskProof proof = readRule(RecoveryRule::getConfirmedProof);
+        if (proof != null) {
+            watermark.recordConfirmation(proof, local.term(), local.lastLogPosition());
         }
         if (stage == Stage.COLLECTING && complete) {
             startCatchingUp(local.wiped());
@@ -273,8 +294,8 @@ final class ReplicaAdmission {
             return "groupId={} may have lost rulings with the disks of nodes {}. Restore a disk, or see `fairbuzz recover --help`";
         }
         return readRule(RecoveryRule::isGrowthPossible)
-                ? "groupId={} lacks members since a recovery, and this disk may predate their replacement. Start nodes {} or their replacements. If none has joined, repeat `fairbuzz recover`"
-                : "groupId={} cannot take part until nodes {} report. Start them, or see `fairbuzz recover --help`";
+                ? "groupId={} lacks members since a recovery, and this disk may predate their replacement. Start nodes {} or their replacements. If none has joined, see `fairbuzz confirm-disk --help`, or repeat `fairbuzz recover` if this disk may be old"
+                : "groupId={} cannot take part until nodes {} report. Start them. If that is impossible, see `fairbuzz confirm-disk --help` for a current disk, and otherwise `fairbuzz recover --help`";
     }
 
     /** Returns false, and excludes this replica, if joining the history of {@code reports} could overwrite committed entries or merge two histories. Also returns false while {@code reports} offer two histories. */
@@ -325,7 +346,7 @@ final class ReplicaAdmission {
         String message = "groupId=" + node.getGroupId() + " was recovered on node " + recoveredNodeId
                 + " without this replica, which may hold the only copy of some rulings. Keep this data directory,"
                 + " and start the node with an empty one";
-        LOG.error("{}", message);
+        environment.logger().error("{}", message);
         synchronized (rule) {
             stage = Stage.COLLECTING;
             exclusionReason = message;
@@ -345,6 +366,90 @@ final class ReplicaAdmission {
         if (initialMembers.indexOf(localNodeId) == 0) {
             node.expireLeader();
         }
+    }
+
+    /**
+     * Returns the members that alone may confirm the next start: those that report, if they are just enough for a quorum. Returns none if
+     * more report, because the proof in shared memory then outlasts the loss of any one of them.
+     */
+    List<String> selectWitnesses(List<ReplicaReport> reports) {
+        List<String> members = node.readState().members();
+        List<String> witnesses = reports.stream()
+                .filter(report -> report.stage() == Stage.RECOVERED)
+                .map(ReplicaReport::nodeId)
+                .filter(nodeId -> members.contains(nodeId) && !nodeId.equals(localNodeId))
+                .toList();
+        return witnesses.size() == members.size() / 2 ? witnesses : List.of();
+    }
+
+    /** The Raft node must have stopped. Does nothing without {@code witnesses}. */
+    void storeShutdownToken(List<String> witnesses) {
+        ShutdownToken token = witnesses.isEmpty() ? null : watermark.issueToken(witnesses);
+        if (token != null) {
+            writeOrHalt(() -> tokenFile.write(token));
+        }
+    }
+
+    /** A message has shown that {@code nodeId} has stored {@code term}, and in that term a log up to {@code index}. Does not block. */
+    void recordPeerPromise(String nodeId, long term, long index) {
+        promisesByNode.merge(nodeId, new LogPosition(term, index), BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
+
+    /** Returns false for a replica that is only being added or removed. */
+    boolean isMember() {
+        return initialMembers.contains(localNodeId)
+                || node.readState().members().contains(localNodeId);
+    }
+
+    /** Returns how long an operator's statement about this replica must wait. See {@link ReplicationOptions#getSoleMemberLeaseMillis}. */
+    long computeStatementDelayMillis(List<String> lostNodes) {
+        List<String> loggedMembers = node.readState().members();
+        boolean becomesSoleMember = (loggedMembers.isEmpty() ? initialMembers : loggedMembers)
+                .stream().allMatch(nodeId -> nodeId.equals(localNodeId) || lostNodes.contains(nodeId));
+        return stage == Stage.COLLECTING && becomesSoleMember
+                ? Math.max(
+                        0,
+                        environment.options().getSoleMemberLeaseMillis()
+                                - environment.elapsedMillis().getAsLong())
+                : 0;
+    }
+
+    /** Returns why this waiting replica's disk cannot be current, or null. An empty log alone is no evidence against other replicas. */
+    @Nullable
+    String findOldDiskEvidence(List<ReplicaReport> reports) {
+        if (exclusionReason != null || stage != Stage.COLLECTING) {
+            return exclusionReason;
+        }
+        ReplicaReport local = createReport();
+        String prefix = "groupId=" + node.getGroupId() + " has stored term=" + local.term() + " and index="
+                + local.lastLogPosition().index() + ", which is less than ";
+        if (watermark.isDiskBehind()
+                || (local.wiped() && local.lastLogPosition().index() > 0)) {
+            return prefix + "an earlier process of this node had";
+        }
+        LogPosition storedState =
+                new LogPosition(local.term(), local.lastLogPosition().index());
+        return reports.stream()
+                .filter(report ->
+                        storedState.compareTo(report.promisesByNode().getOrDefault(localNodeId, LogPosition.EMPTY)) < 0)
+                .map(report -> prefix + "it has acknowledged to node " + report.nodeId())
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Applies a {@link DiskConfirmation} from the next round on. Returns false, and changes nothing, if a waiting replica is wiped. */
+    boolean declareDiskCurrent() {
+        if (stage != Stage.COLLECTING) {
+            return true;
+        }
+        if (createReport().wiped()) {
+            return false;
+        }
+        environment.logger().warn("groupId={} has a current disk according to an operator", node.getGroupId());
+        synchronized (rule) {
+            rule.declareDiskCurrent();
+        }
+        return true;
     }
 
     void applyPlan(RecoveryPlan plan, List<ReplicaReport> reports, List<String> lostNodes) {
@@ -369,11 +474,8 @@ final class ReplicaAdmission {
         if (!plan.survivors().contains(localNodeId)) {
             return;
         }
-        LOG.warn("groupId={} is recovered by an operator: {}", node.getGroupId(), plan.description());
-        synchronized (rule) {
-            rule.declareLost(lostNodes);
-        }
-        evaluateRound(reports, false);
+        environment.logger().warn("groupId={} is recovered by an operator: {}", node.getGroupId(), plan.description());
+        evaluateReports(reports, local -> rule.evaluateOverride(local, reports, lostNodes));
         if (stage == Stage.COLLECTING) {
             throw new ReplicationException(
                     "groupId=" + node.getGroupId() + " is still waiting for " + getMissingNodes());

@@ -57,6 +57,10 @@ public record ReplicaDirectory(Path path) {
         Files.deleteIfExists(getCommitFile());
     }
 
+    Path getShutdownTokenFile() {
+        return path.resolve("shutdown-v1");
+    }
+
     /** See {@link SoleMemberCheck}. */
     Path getOutdatedFile() {
         return path.resolve("outdated");

@@ -5,12 +5,14 @@ import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.core.recovery.Stage;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,7 @@ final class ReplicaRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRecovery.class);
     private static final long MIN_ROUND_INTERVAL_MILLIS = 20;
     private static final long MAX_ROUND_INTERVAL_MILLIS = 250;
+    private static final Duration MEMBERS_COMMIT_TIMEOUT = Duration.ofSeconds(20);
     private static final long WARNING_INTERVAL_MILLIS = 15_000;
 
     private final String groupId;
@@ -33,6 +36,7 @@ final class ReplicaRecovery {
     /** The nodes whose resets {@link #admitMessage} is requesting. */
     private final Set<String> pendingResetSources = ConcurrentHashMap.newKeySet();
 
+    private volatile List<String> witnesses = List.of();
     private long nextWarningMillis = WARNING_INTERVAL_MILLIS;
 
     ReplicaRecovery(
@@ -56,15 +60,17 @@ final class ReplicaRecovery {
                 new ReplicaAdmission.Environment(
                         context.transport().getLocalNodeId(),
                         initialMembers,
+                        context.options(),
                         Files.deleteIfExists(directory.getFormedFile()),
                         commitTracker::getCommitIndex,
-                        commitTracker::isTracking,
                         stateMachine::hasLostHistory,
                         this::getElapsedMillis,
+                        LOG,
                         context.beforeReset(),
                         context.onFatalError()),
                 new MemberHistory(directory.getMembersFile()),
                 new RecoveryFile(directory.getRecoveryFile()),
+                new StoredValue.JsonFile<>(directory.getShutdownTokenFile(), ShutdownToken.class),
                 watermark);
     }
 
@@ -72,7 +78,11 @@ final class ReplicaRecovery {
         return admission;
     }
 
-    void start() {
+    String getGroupId() {
+        return groupId;
+    }
+
+    void start() throws IOException {
         admission.start();
         replicaExecutor.execute(this::runRound);
     }
@@ -96,6 +106,7 @@ final class ReplicaRecovery {
     private void runRound() {
         if (admission.getStage() == Stage.RECOVERED) {
             admission.finishRounds();
+            renewLease();
             return;
         }
         long elapsedMillis = getElapsedMillis();
@@ -113,9 +124,54 @@ final class ReplicaRecovery {
                     }
                     long delayMillis =
                             Math.clamp(elapsedMillis / 20, MIN_ROUND_INTERVAL_MILLIS, MAX_ROUND_INTERVAL_MILLIS);
-                    RaftTimers.SCHEDULER.schedule(
-                            () -> replicaExecutor.execute(this::runRound), delayMillis, TimeUnit.MILLISECONDS);
+                    createDelayedExecutor(delayMillis).execute(this::runRound);
                 });
+    }
+
+    /** Repeats until the replica's thread ends. */
+    private void renewLease() {
+        watermark.renewLease();
+        createDelayedExecutor(context.options().electionTimeoutMillis()).execute(this::renewLease);
+    }
+
+    private Executor createDelayedExecutor(long delayMillis) {
+        return task ->
+                RaftTimers.SCHEDULER.schedule(() -> replicaExecutor.execute(task), delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Completes with whether this replica's report has met {@code condition} within {@code timeout}. */
+    CompletableFuture<Boolean> waitForReport(Predicate<ReplicaReport> condition, Duration timeout) {
+        CompletableFuture<Boolean> result =
+                new CompletableFuture<Boolean>().completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS);
+        pollReport(condition, result);
+        return result;
+    }
+
+    private void pollReport(Predicate<ReplicaReport> condition, CompletableFuture<Boolean> result) {
+        createDelayedExecutor(MIN_ROUND_INTERVAL_MILLIS).execute(() -> {
+            if (condition.test(admission.createReport())) {
+                result.complete(true);
+            } else if (!result.isDone()) {
+                pollReport(condition, result);
+            }
+        });
+    }
+
+    /** Selects the witnesses for {@link #storeShutdownToken}. */
+    CompletableFuture<Void> prepareShutdown() {
+        return CompletableFuture.supplyAsync(admission::createReport, replicaExecutor)
+                .thenCompose(local -> RecoveryMessages.requestReports(
+                        context.transport(),
+                        local.members().stream()
+                                .filter(nodeId -> !nodeId.equals(local.nodeId()))
+                                .toList(),
+                        new RecoveryMessages.ReportRequest(groupId, null)))
+                .thenAcceptAsync(reports -> witnesses = admission.selectWitnesses(reports), replicaExecutor);
+    }
+
+    /** The Raft node and the replica's thread must have stopped. */
+    void storeShutdownToken() {
+        admission.storeShutdownToken(witnesses);
     }
 
     private CompletableFuture<List<ReplicaReport>> collectReports(List<String> nodeIds) {
@@ -123,9 +179,11 @@ final class ReplicaRecovery {
                 context.transport(), nodeIds, new RecoveryMessages.ReportRequest(groupId, watermark.getIncarnation()));
     }
 
-    /** Returns the reports of this replica and of the others that it can reach. Changes nothing. */
-    CompletableFuture<List<ReplicaReport>> collectAllReports() {
-        return CompletableFuture.supplyAsync(admission::createReport, replicaExecutor)
+    /** Returns the reports of this replica and of the others that it can reach, once an operator's statement may take effect. Changes nothing. */
+    CompletableFuture<List<ReplicaReport>> collectAllReports(List<String> lostNodes) {
+        return CompletableFuture.supplyAsync(() -> admission.computeStatementDelayMillis(lostNodes), replicaExecutor)
+                .thenCompose(delayMillis ->
+                        CompletableFuture.supplyAsync(admission::createReport, createDelayedExecutor(delayMillis)))
                 .thenCompose(local -> {
                     List<String> knownNodes = admission.getNodesToAsk();
                     return collectReports(
@@ -141,9 +199,25 @@ final class ReplicaRecovery {
                         replicaExecutor);
     }
 
+    /** New members are only in memory until a leader has logged them, so the result waits for that commit. */
     CompletableFuture<Void> applyPlan(RecoveryOverride.GroupPlan group, List<String> lostNodes) {
-        return CompletableFuture.runAsync(
+        CompletableFuture<Void> applied = CompletableFuture.runAsync(
                 () -> admission.applyPlan(group.plan(), group.reports(), lostNodes), replicaExecutor);
+        if (!group.plan().newMembers().contains(context.transport().getLocalNodeId())) {
+            return applied;
+        }
+        long maxTerm =
+                group.reports().stream().mapToLong(ReplicaReport::term).max().orElseThrow();
+        return applied.thenCompose(_ -> waitForReport(
+                        report -> report.stage() == Stage.RECOVERED
+                                && report.leader() != null
+                                && report.lastLogPosition().term() > maxTerm,
+                        MEMBERS_COMMIT_TIMEOUT))
+                .thenAccept(committed -> {
+                    if (!committed) {
+                        throw new ReplicationException("groupId=" + groupId + " has not committed its new members yet");
+                    }
+                });
     }
 
     private void evaluateRound(List<ReplicaReport> reports, boolean earlierVotesExpired) {

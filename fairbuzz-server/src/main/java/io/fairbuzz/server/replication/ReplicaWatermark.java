@@ -1,8 +1,8 @@
 package io.fairbuzz.server.replication;
 
+import io.fairbuzz.core.recovery.DiskProof;
 import io.fairbuzz.core.recovery.Incarnations;
 import io.fairbuzz.core.recovery.LogPosition;
-import io.fairbuzz.core.recovery.RecoveryRule;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The highest term and log position that a replica has promised, kept in memory that outlasts its process. A disk that
- * reaches them at the next start was not rolled back. {@link RecoveryRule#setPreviousIncarnations} then rules out that
+ * reaches them at the next start was not rolled back. Its {@link DiskProof} then rules out that
  * the replica ran elsewhere meanwhile. Each method must return before the message that it covers is sent. Thread-safe.
  */
 final class ReplicaWatermark implements AutoCloseable {
@@ -77,8 +77,20 @@ final class ReplicaWatermark implements AutoCloseable {
         return sameCluster && storedTerm < term;
     }
 
+    /** Discards the proof unless the previous process ran within the last {@code leaseMillis}. Must precede {@link #verifyDisk}. */
+    synchronized void requireLease(long leaseMillis) {
+        if (Math.abs(file.getPreviousContentAgeMillis()) >= leaseMillis) {
+            coveredIncarnations.clear();
+        }
+    }
+
+    /** Shows the next start that this process was still running. */
+    synchronized void renewLease() {
+        recordTerm(term);
+    }
+
     /** Takes the state that the start has loaded, and returns the earlier incarnations whose promises it fulfills. */
-    synchronized List<Long> verifyDisk(long storedTerm, LogPosition storedPosition) {
+    synchronized DiskProof verifyDisk(long storedTerm, LogPosition storedPosition) {
         if (storedTerm < term || storedPosition.compareTo(position) < 0) {
             if (sameCluster) {
                 unreachedWatermark = file.getPreviousContent();
@@ -88,18 +100,19 @@ final class ReplicaWatermark implements AutoCloseable {
             coveredIncarnations.clear();
         }
         writeContent();
-        return List.copyOf(coveredIncarnations);
+        return new DiskProof(List.copyOf(coveredIncarnations), List.of());
     }
 
-    /** The other members have confirmed the result of {@link #verifyDisk}. */
-    synchronized void continueIncarnations() {
+    /** Returns whether {@link #verifyDisk} has found the disk behind the watermark of its cluster. False once the replica is admitted. */
+    synchronized boolean isDiskBehind() {
+        return !unreachedWatermark.equals(WatermarkStore.Content.EMPTY);
+    }
+
+    /** The stored state is current according to {@code proof}, which need not be that of {@link #verifyDisk}. */
+    synchronized void recordConfirmation(DiskProof proof, long storedTerm, LogPosition storedPosition) {
         if (!coveredIncarnations.contains(incarnation)) {
-            unreachedWatermark = WatermarkStore.Content.EMPTY;
-            coveredIncarnations.add(incarnation);
-            if (coveredIncarnations.size() > MAX_INCARNATION_COUNT) {
-                coveredIncarnations.removeFirst();
-            }
-            writeContent();
+            recordTerm(storedTerm);
+            coverIncarnations(proof.incarnations(), storedPosition);
         }
     }
 
@@ -107,10 +120,36 @@ final class ReplicaWatermark implements AutoCloseable {
     synchronized void recordAdmission(long adoptedTerm, LogPosition requiredPosition) {
         recordTerm(adoptedTerm);
         if (!coveredIncarnations.contains(incarnation)) {
-            recordPosition(requiredPosition);
-            coveredIncarnations.clear();
-            continueIncarnations();
+            coverIncarnations(List.of(), requiredPosition);
         }
+    }
+
+    private void coverIncarnations(List<Long> earlierIncarnations, LogPosition minPosition) {
+        recordPosition(minPosition);
+        unreachedWatermark = WatermarkStore.Content.EMPTY;
+        coveredIncarnations.clear();
+        coveredIncarnations.addAll(earlierIncarnations);
+        coveredIncarnations.add(incarnation);
+        if (coveredIncarnations.size() > MAX_INCARNATION_COUNT) {
+            coveredIncarnations.removeFirst();
+        }
+        writeContent();
+    }
+
+    /**
+     * Gives up the proof in shared memory, which needs no particular witness, and returns it as a token. Returns null if this start has no
+     * proof. The replica must have sent its last message.
+     */
+    synchronized @Nullable ShutdownToken issueToken(List<String> witnesses) {
+        if (!coveredIncarnations.contains(incarnation)) {
+            return null;
+        }
+        ShutdownToken token =
+                new ShutdownToken(term, position, new DiskProof(List.copyOf(coveredIncarnations), witnesses));
+        writeOrHalt(() -> file.writeContent(
+                new WatermarkStore.Content(term, position, List.of(), Incarnations.UNKNOWN, memberCount, clusterId)));
+        close();
+        return token;
     }
 
     synchronized void recordMemberCount(int committedMemberCount) {

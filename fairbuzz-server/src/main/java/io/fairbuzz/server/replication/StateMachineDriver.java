@@ -250,7 +250,7 @@ final class StateMachineDriver extends StateMachineAdapter {
         LOG.info("groupId={} is led by this node in term={}", node.getGroupId(), term);
         lastLedTerm = term;
         electionsWon.increment();
-        admission.recordLeadership(term);
+        admission.recordLeadership();
         // Starts the digest of a new log, and covers the last entries of the previous leader.
         started.appendEntry(CHECKPOINT_ENTRY);
         leadership = started;

@@ -46,6 +46,7 @@ final class WatermarkFile implements WatermarkStore {
 
     private final Path replicaDirectory;
     private Content previousContent = Content.EMPTY;
+    private long previousContentAgeMillis;
     private @Nullable OpenFile openFile;
 
     WatermarkFile(String nodeId, Path replicaDirectory) {
@@ -53,6 +54,8 @@ final class WatermarkFile implements WatermarkStore {
         try {
             Path path = findPath(nodeId, this.replicaDirectory);
             previousContent = readContent(path);
+            previousContentAgeMillis =
+                    System.currentTimeMillis() - path.toFile().lastModified();
             // An earlier process that is still alive keeps writing to the unlinked file.
             Files.deleteIfExists(path);
             openFile = new OpenFile(path, new RandomAccessFile(path.toFile(), "rw"));
@@ -100,6 +103,11 @@ final class WatermarkFile implements WatermarkStore {
     @Override
     public Content getPreviousContent() {
         return previousContent;
+    }
+
+    @Override
+    public long getPreviousContentAgeMillis() {
+        return previousContentAgeMillis;
     }
 
     @Override

@@ -21,6 +21,9 @@ interface WatermarkStore {
     /** Returns what the previous process left. */
     Content getPreviousContent();
 
+    /** Returns the time from the previous process's last write to the opening of this store. Negative if the clock was set back. */
+    long getPreviousContentAgeMillis();
+
     /** Replaces only the term and the position of the last {@link #writeContent}. */
     void writeWatermark(long term, LogPosition position) throws IOException;
 

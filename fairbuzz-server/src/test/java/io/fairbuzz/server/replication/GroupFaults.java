@@ -32,6 +32,8 @@ final class GroupFaults {
         addAction("isolate", 0, 3, this::isolateNode);
         addAction("break a link", 0, 2, node -> simulation.brokenLinks.add(List.of(node.id, selectNode().id)));
         addAction("kill", 0, 3, node -> node.replica = null);
+        addAction("stop", 0, 4, this::stopNode);
+        addAction("confirm the disk", 0, 3, operator::confirmDisk);
         addAction("reboot", 0, 2, this::rebootNode);
         addAction("copy the disk", 0, 3, node -> node.diskCopies.add(node.disk.createCopy()));
         addAction("restore a disk copy", 0, 3, this::restoreDiskCopy);
@@ -77,6 +79,19 @@ final class GroupFaults {
         for (String peerId : simulation.nodes.keySet()) {
             simulation.brokenLinks.add(List.of(node.id, peerId));
             simulation.brokenLinks.add(List.of(peerId, node.id));
+        }
+    }
+
+    private void stopNode(SimulatedNode node) {
+        if (node.replica != null) {
+            node.replica.storeShutdownToken();
+            node.replica = null;
+        }
+        if (random.nextBoolean()) {
+            node.diskCopies.add(node.disk.createCopy());
+        }
+        if (random.nextBoolean()) {
+            rebootNode(node);
         }
     }
 

@@ -68,7 +68,7 @@ final class GroupSimulation {
             if (repairCount == MAX_REPAIR_COUNT) {
                 throw new RecoveryInvariants.Violation(RecoveryInvariants.Invariant.GROUP_RESUMES, "no replica serves");
             }
-            operator.repairGroup();
+            operator.repairGroup(repairCount == MAX_REPAIR_COUNT / 2);
         }
     }
 

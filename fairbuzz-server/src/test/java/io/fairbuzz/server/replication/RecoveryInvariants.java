@@ -18,9 +18,9 @@ final class RecoveryInvariants {
         PUBLISHED_ENTRY_IS_IMMUTABLE,
         /** A read includes each published entry, unless the reader's history has a reset that followed its publication. */
         NO_SILENT_LOSS,
-        /** No reset makes an entry final that the earlier history had not published. */
+        /** No reset makes an entry final that the earlier history could have replaced. */
         NO_GUESSED_ENTRY,
-        /** A node votes once in a term, and for no log that lacks a published entry which it has acknowledged. */
+        /** A term has one leader, and a node votes for no log that lacks a published entry which it has acknowledged. */
         OLD_DISK_NEVER_VOTES,
         /** Once the faults end, the documented remedies restore the service. */
         GROUP_RESUMES
@@ -39,13 +39,19 @@ final class RecoveryInvariants {
 
     private final List<Entry> publishedEntries = new ArrayList<>();
     private final Set<Entry> publishedSet = new HashSet<>();
+    private final Set<Entry> quorumEntries = new HashSet<>();
     private final Map<List<Long>, Entry> entryByEpochAndIndex = new HashMap<>();
     private final Map<HistoryReset, Integer> publishedCountByReset = new HashMap<>();
-    private final Map<List<Object>, String> candidateByVoterAndTerm = new HashMap<>();
+    private final Set<Long> ledTerms = new HashSet<>();
     private final Map<List<Object>, LogPosition> promiseByNodeAndEpoch = new HashMap<>();
 
     void recordReset(HistoryReset reset) {
         publishedCountByReset.put(reset, publishedEntries.size());
+    }
+
+    /** A quorum has stored {@code entries} from one leader. That commits them, even if the leader never learns of it. */
+    void recordQuorumEntries(List<Entry> entries) {
+        quorumEntries.addAll(entries);
     }
 
     /** A replica in {@code term} applies {@code entry}. */
@@ -55,7 +61,7 @@ final class RecoveryInvariants {
         }
         publishedEntries.add(entry);
         long epoch = ResetEpochs.getEpoch(entry.position().term());
-        if (epoch != ResetEpochs.getEpoch(term)) {
+        if (epoch != ResetEpochs.getEpoch(term) && !quorumEntries.contains(entry)) {
             throw new Violation(Invariant.NO_GUESSED_ENTRY, entry + " is first applied in term=" + term);
         }
         Entry rival = entryByEpochAndIndex.put(List.of(epoch, entry.position().index()), entry);
@@ -92,12 +98,13 @@ final class RecoveryInvariants {
                 (first, second) -> first.compareTo(second) > 0 ? first : second);
     }
 
-    void checkVote(String voterId, long term, String candidateId, LogPosition candidatePosition) {
-        String earlierCandidate = candidateByVoterAndTerm.put(List.of(voterId, term), candidateId);
-        // A candidate's vote for itself counts only in the process that cast it.
-        if (earlierCandidate != null && !earlierCandidate.equals(candidateId) && !earlierCandidate.equals(voterId)) {
-            throw new Violation(Invariant.OLD_DISK_NEVER_VOTES, voterId + " votes twice in term=" + term);
+    void checkElection(String leaderId, long term) {
+        if (!ledTerms.add(term)) {
+            throw new Violation(Invariant.OLD_DISK_NEVER_VOTES, leaderId + " is the second leader of term=" + term);
         }
+    }
+
+    void checkVote(String voterId, long term, String candidateId, LogPosition candidatePosition) {
         LogPosition promise =
                 promiseByNodeAndEpoch.getOrDefault(List.of(voterId, ResetEpochs.getEpoch(term)), LogPosition.EMPTY);
         if (candidatePosition.compareTo(promise) < 0) {

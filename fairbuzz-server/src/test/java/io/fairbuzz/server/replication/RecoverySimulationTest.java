@@ -16,11 +16,11 @@ class RecoverySimulationTest {
     private final Map<Long, String> violationsBySeed = new ConcurrentSkipListMap<>();
 
     @Test
-    void seedsFindTheKnownIssuesOfRecover() {
+    void everySeedKeepsTheInvariants() {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).parallel().forEach(this::runSeed);
 
         System.out.println(counters);
-        assertThat(counters).containsKeys("violated NO_GUESSED_ENTRY", "violated NO_SILENT_LOSS");
+        assertThat(violationsBySeed).isEmpty();
     }
 
     private void runSeed(long seed) {

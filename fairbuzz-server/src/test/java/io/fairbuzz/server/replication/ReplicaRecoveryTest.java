@@ -60,16 +60,6 @@ class ReplicaRecoveryTest {
         group.readEntries(nodeId);
     }
 
-    /** Waits longer than replicas with current disks need to elect a leader. */
-    private void assertUnavailable(String... nodeIds) throws InterruptedException {
-        Thread.sleep(7 * ELECTION_TIMEOUT_MILLIS);
-        assertThat(group.findLeader()).isEmpty();
-        for (String nodeId : nodeIds) {
-            assertThat(group.getReplica(nodeId).log().isRecovering()).isTrue();
-            assertThat(group.getReplica(nodeId).log().confirmRead()).isCompletedExceptionally();
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"old", "empty"})
     void rulingHeldOnlyByTwoReplicasSurvivesTheLossOfOneDisk(String disk) throws Exception {
@@ -81,13 +71,28 @@ class ReplicaRecoveryTest {
 
         group.startNode("b", MEMBERS);
         group.startNode("c", MEMBERS);
-        assertUnavailable("b", "c");
+        group.assertUnavailable("b", "c");
         assertThat(group.getReplica("b").log().getStatus().recoveryWaitingFor()).contains("a");
 
         group.startNode("a", MEMBERS.reversed());
         for (String nodeId : MEMBERS) {
             assertThat(group.readEntries(nodeId)).containsExactly("question", "ruling");
         }
+    }
+
+    @Test
+    void memberThatMissedAMembershipChangeVotesForTheAddedMember() {
+        List<String> newMembers = List.of("a", "c", "d");
+        dropRaftRequestsOf("c");
+        group.startNode("d", newMembers);
+        group.changeMembers(newMembers);
+        group.commitEntry("ruling");
+        group.readEntries("d");
+        group.killNodes("a", "b");
+
+        group.interceptor = null;
+
+        assertThat(group.readEntries("c")).containsExactly("question", "ruling");
     }
 
     @Test
@@ -117,7 +122,7 @@ class ReplicaRecoveryTest {
         group.startNode("a", newMembers);
         group.startNode("b", MEMBERS);
         group.startNode("c", MEMBERS);
-        assertUnavailable("a", "b", "c");
+        group.assertUnavailable("a", "b", "c");
 
         group.startNode("d", newMembers);
         group.startNode("e", newMembers);
@@ -157,7 +162,7 @@ class ReplicaRecoveryTest {
         group.killNodes("a", "b", "c");
         group.startNode("b", MEMBERS);
         group.startNode("c", MEMBERS);
-        assertUnavailable("b", "c");
+        group.assertUnavailable("b", "c");
     }
 
     @Test
@@ -169,11 +174,11 @@ class ReplicaRecoveryTest {
         group.replaceDirectory("b", "old");
         group.startNode("b", MEMBERS);
         group.startNode("c", MEMBERS);
-        assertUnavailable("b", "c");
+        group.assertUnavailable("b", "c");
 
         group.killNodes("b");
         group.startNode("b", MEMBERS);
-        assertUnavailable("b", "c");
+        group.assertUnavailable("b", "c");
     }
 
     @Test
@@ -193,35 +198,15 @@ class ReplicaRecoveryTest {
         group.startNode("b", MEMBERS);
         group.startNode("c", MEMBERS);
 
-        assertUnavailable("b", "c");
-    }
-
-    /** Expected to fail: without its watermark and a running peer, a replica cannot tell its current disk from an old one. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void twoReplicasServeAfterARebootOrAJointRestartWhileTheThirdIsDown(boolean restartsBoth) throws Exception {
-        group.killNodes("a", "b");
-        if (restartsBoth) {
-            group.killNodes("c");
-            group.startNode("c", MEMBERS);
-        } else {
-            Files.delete(WatermarkFile.findPath("b", group.getDirectory("b")));
-        }
-        group.startNode("b", MEMBERS);
-        Thread.sleep(7 * ELECTION_TIMEOUT_MILLIS);
-
-        assertThatThrownBy(
-                        () -> assertThat(group.findLeader()).isPresent(),
-                        "the known issue is fixed; call the assertion directly")
-                .isInstanceOf(AssertionError.class);
+        group.assertUnavailable("b", "c");
     }
 
     @Test
     void overrideReleasesARebootedReplicaThatWaitsForALostNode() throws Exception {
         group.killNodes("a", "b");
-        Files.delete(WatermarkFile.findPath("b", group.getDirectory("b")));
+        group.deleteWatermark("b");
         group.startNode("b", MEMBERS);
-        assertUnavailable("b");
+        group.assertUnavailable("b");
 
         assertThat(group.declareLost("b", "c")).containsExactly("test: unchanged, because node c is running");
         assertThat(group.recoverGroup(List.of("b", "c"), "a"))
@@ -279,10 +264,10 @@ class ReplicaRecoveryTest {
     }
 
     @Test
-    void overrideOfOneLostDiskKeepsEveryCommittedEntry() throws IOException {
-        group.killNodes("c");
+    void overrideOfOneLostDiskKeepsTheEntriesThatBothSurvivorsHold() throws IOException {
         group.commitEntry("ruling");
-        group.killNodes("a", "b");
+        MEMBERS.forEach(group::readEntries);
+        group.killNodes("a", "b", "c");
         for (String nodeId : List.of("b", "c")) {
             writeOutdatedCommitFile(nodeId);
             group.startNode(nodeId, MEMBERS);
@@ -293,24 +278,29 @@ class ReplicaRecoveryTest {
         assertThat(group.readEntries("c")).containsExactly("question", "ruling");
     }
 
+    @Test
+    void confirmedDisksKeepEveryCommittedEntryAfterOneDiskIsLost() throws IOException {
+        group.killNodes("c");
+        group.commitEntry("ruling");
+        group.killNodes("a", "b");
+        for (String nodeId : List.of("b", "c")) {
+            writeOutdatedCommitFile(nodeId);
+            group.startNode(nodeId, MEMBERS);
+        }
+
+        group.confirmDisks("b", "c");
+        group.recoverGroup(List.of("b", "c"), "a");
+
+        assertThat(group.readEntries("c")).containsExactly("question", "ruling");
+        assertThat(group.waitForLeader().log().getLeaderTerm()).isLessThan(ResetEpochs.LENGTH);
+    }
+
     @ParameterizedTest
-    @CsvSource({"true, false", "false, true"})
+    @CsvSource({"true, false", "false, true", "true, true"})
     void overrideWithALostAndAnOldDiskAppliesNoUncommittedEntry(boolean restartsSurvivor, boolean rebootsOldDisk)
             throws IOException {
         assertThat(recoverWithALostAndAnOldDisk(restartsSurvivor, rebootsOldDisk))
                 .containsExactly("question");
-    }
-
-    /** Expected to fail: the disks and processes equal those of a group in which the lost node has committed the entry. */
-    @Test
-    void overrideWithALostAndAnOldDiskAppliesNoUncommittedEntryAfterARestartAndAReboot() throws IOException {
-        List<String> entries = recoverWithALostAndAnOldDisk(true, true);
-
-        assertThat(entries).startsWith("question");
-        assertThatThrownBy(
-                        () -> assertThat(entries).containsExactly("question"),
-                        "the known issue is fixed; call the assertion directly")
-                .isInstanceOf(AssertionError.class);
     }
 
     /** Returns the entries of a former leader, whose last entry the other two members had replaced. */
@@ -330,7 +320,7 @@ class ReplicaRecoveryTest {
             group.startNode(survivor, MEMBERS);
         }
         if (rebootsOldDisk) {
-            Files.delete(WatermarkFile.findPath(otherNodes[1], group.getDirectory(otherNodes[1])));
+            group.deleteWatermark(otherNodes[1]);
         }
         group.interceptor = null;
         group.startNode(otherNodes[1], MEMBERS);
@@ -338,7 +328,7 @@ class ReplicaRecoveryTest {
         return group.readEntries(survivor);
     }
 
-    /** A power loss leaves such a file. Without any, a recovery would keep the whole log for that reason alone. */
+    /** A power loss leaves such a file. */
     private void writeOutdatedCommitFile(String nodeId) {
         try (var file =
                 new CommitFile(new ReplicaDirectory(group.getDirectory(nodeId)).getCommitFile(), Runnable::run)) {
@@ -358,17 +348,18 @@ class ReplicaRecoveryTest {
     }
 
     @Test
-    void overrideOfOneLostDiskKeepsTheEntriesOfALaterLeaderThanTheRunningOne() throws IOException {
+    void confirmedDiskKeepsTheEntriesOfALaterLeaderThanTheRunningOne() throws IOException {
         String survivor = appendUnreplicatedEntry("unpublished:");
         String[] otherNodes = listOtherMembers(survivor);
         dropRaftRequestsOf(survivor);
         group.commitEntry("ruling");
         group.killNodes(otherNodes);
-        Files.delete(WatermarkFile.findPath(otherNodes[1], group.getDirectory(otherNodes[1])));
+        group.deleteWatermark(otherNodes[1]);
         writeOutdatedCommitFile(otherNodes[1]);
         group.interceptor = null;
         group.startNode(otherNodes[1], MEMBERS);
 
+        group.confirmDisks(otherNodes[1]);
         group.recoverGroup(List.of(survivor, otherNodes[1]), otherNodes[0]);
 
         assertThat(group.readEntries(survivor)).containsExactly("question", "ruling");
@@ -460,19 +451,6 @@ class ReplicaRecoveryTest {
     }
 
     @Test
-    void overrideWithoutACommitFileKeepsTheWholeLog() throws IOException {
-        group.commitEntry("ruling");
-        group.readEntries("c");
-        group.killNodes("a", "b", "c");
-        new ReplicaDirectory(group.getDirectory("c")).deleteCommitFile();
-        group.startNode("c", MEMBERS);
-
-        group.declareLost("c", "a", "b");
-
-        assertThat(group.readEntries("c")).containsExactly("question", "ruling");
-    }
-
-    @Test
     void overrideWithoutACommitFileKeepsTheEntriesThatCheckpointsProve() throws IOException {
         for (int index = 0; index < 2; index++) {
             String leader = group.waitForLeader().getNodeId();
@@ -490,7 +468,6 @@ class ReplicaRecoveryTest {
         assertThat(group.readEntries("c")).startsWith("question");
     }
 
-    /** Expected to fail: a release before 0.4.0 has not recorded where the published entries end. */
     @Test
     void overrideWithoutACommitFileAppliesNoUncommittedEntry() throws IOException {
         String survivor = appendUnreplicatedEntry("unpublished:");
@@ -501,12 +478,7 @@ class ReplicaRecoveryTest {
 
         group.declareLost(survivor, listOtherMembers(survivor));
 
-        List<String> entries = group.readEntries(survivor);
-        assertThat(entries).startsWith("question");
-        assertThatThrownBy(
-                        () -> assertThat(entries).containsExactly("question"),
-                        "the known issue is fixed; call the assertion directly")
-                .isInstanceOf(AssertionError.class);
+        assertThat(group.readEntries(survivor)).noneMatch(entry -> entry.startsWith("unpublished:"));
     }
 
     @ParameterizedTest
@@ -596,6 +568,18 @@ class ReplicaRecoveryTest {
     }
 
     @Test
+    void overrideReturnsOnlyAfterTheNewMembersAreDurable() {
+        group.killNodes("a", "b");
+        TestGroup.waitUntil("c has no leader", () -> group.getReplica("c").log().getLeader() == null);
+        group.declareLost("c", "a", "b");
+        group.killNodes("c");
+
+        group.startNode("c", MEMBERS);
+
+        assertThat(group.readEntries("c")).containsExactly("question");
+    }
+
+    @Test
     void resetListenerRunsBeforeTheResetIsStored() {
         group.killNodes("a", "b");
         TestGroup.Replica survivor = group.getReplica("c");
@@ -678,7 +662,7 @@ class ReplicaRecoveryTest {
     void oldDiskOfASoleSurvivorCatchesUpBeforeItServes(String watermark) throws Exception {
         restoreDiskOfSoleMember();
         if (!watermark.equals("intact")) {
-            Files.delete(WatermarkFile.findPath("a", group.getDirectory("a")));
+            group.deleteWatermark("a");
         }
         if (watermark.equals("foreign")) {
             WatermarkFile file = new WatermarkFile("a", group.getDirectory("a"));
@@ -687,7 +671,7 @@ class ReplicaRecoveryTest {
         }
 
         group.startNode("a", MEMBERS);
-        assertUnavailable("a");
+        group.assertUnavailable("a");
         group.startNode("d", List.of("a", "d"));
 
         assertThat(group.readEntries("a")).containsExactly("question", "ruling");
@@ -708,11 +692,11 @@ class ReplicaRecoveryTest {
         recoverSoleSurvivor();
         long firstEpoch = ResetEpochs.getEpoch(group.waitForLeader().log().getLeaderTerm());
         group.killNodes("c");
-        Files.delete(WatermarkFile.findPath("c", group.getDirectory("c")));
+        group.deleteWatermark("c");
         group.startNode("c", MEMBERS);
         group.killNodes("c");
         group.startNode("c", MEMBERS);
-        assertUnavailable("c");
+        group.assertUnavailable("c");
 
         group.declareLost("c", "a", "b");
 
@@ -721,9 +705,8 @@ class ReplicaRecoveryTest {
                 .isGreaterThan(firstEpoch);
     }
 
-    /** Expected to fail: the former machine's disk and memory equal those after a mere restart of the process. */
     @Test
-    void soleSurvivorThatRanOnAnotherMachineServesNoOldStateOnItsFormerOne() throws IOException {
+    void soleSurvivorThatRanOnAnotherMachineServesNoOldStateOnItsFormerOne() throws Exception {
         recoverSoleSurvivor();
         Path watermarkPath = WatermarkFile.findPath("c", group.getDirectory("c"));
         group.killNodes("c");
@@ -738,11 +721,7 @@ class ReplicaRecoveryTest {
 
         group.startNode("c", MEMBERS);
 
-        List<String> entries = group.readEntries("c");
-        assertThatThrownBy(
-                        () -> assertThat(entries).contains("next ruling"),
-                        "the known issue is fixed; call the assertion directly")
-                .isInstanceOf(AssertionError.class);
+        group.assertUnavailable("c");
     }
 
     private void recoverSoleSurvivor() {
@@ -770,11 +749,11 @@ class ReplicaRecoveryTest {
         group.killNodes(newMembers.toArray(String[]::new));
         for (String nodeId : formerMembers) {
             group.replaceDirectory(nodeId, "old-" + nodeId);
-            Files.delete(WatermarkFile.findPath(nodeId, group.getDirectory(nodeId)));
+            group.deleteWatermark(nodeId);
             group.startNode(nodeId, newMembers);
         }
 
-        assertUnavailable("a", "b");
+        group.assertUnavailable("a", "b");
 
         group.recoverGroup(formerMembers, "d", "e", "f");
         assertThat(group.readEntries("a")).as("after another override").containsExactly("question");
@@ -829,7 +808,7 @@ class ReplicaRecoveryTest {
         assertThat(group.declareLost("b", "a")).singleElement().asString().contains("still waiting for members");
 
         group.startNode("c", MEMBERS);
-        assertUnavailable("b", "c");
+        group.assertUnavailable("b", "c");
         assertThat(group.getReplica("b").log().getStatus().recoveryWaitingFor()).containsExactly("a");
     }
 
@@ -948,7 +927,7 @@ class ReplicaRecoveryTest {
             new ReplicaDirectory(Files.createDirectories(group.getDirectory(nodeId))).markGroupFormed();
         }
         group.startNodes(MEMBERS);
-        assertUnavailable("a", "b", "c");
+        group.assertUnavailable("a", "b", "c");
 
         assertThat(group.recoverGroup(MEMBERS)).singleElement().asString().contains("had lost a majority of its disks");
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** One node ID of a {@link GroupSimulation}, with the machines and disks that it has used. */
 final class SimulatedNode {
@@ -53,12 +54,20 @@ final class SimulatedNode {
     static final class Memory {
         private WatermarkStore.Content content = WatermarkStore.Content.EMPTY;
 
-        WatermarkStore openStore() {
+        private long writeMillis;
+
+        WatermarkStore openStore(LongSupplier clock) {
+            long ageMillis = clock.getAsLong() - writeMillis;
             WatermarkStore.Content previous = content;
             return new WatermarkStore() {
                 @Override
                 public Content getPreviousContent() {
                     return previous;
+                }
+
+                @Override
+                public long getPreviousContentAgeMillis() {
+                    return ageMillis;
                 }
 
                 @Override
@@ -74,6 +83,7 @@ final class SimulatedNode {
 
                 @Override
                 public void writeContent(Content next) {
+                    writeMillis = clock.getAsLong();
                     content = new Content(
                             next.term(),
                             next.position(),

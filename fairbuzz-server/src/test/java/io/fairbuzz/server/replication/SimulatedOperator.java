@@ -2,6 +2,7 @@ package io.fairbuzz.server.replication;
 
 import io.fairbuzz.core.recovery.RecoveryPlan;
 import io.fairbuzz.core.recovery.ReplicaReport;
+import io.fairbuzz.core.recovery.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -58,6 +59,9 @@ final class SimulatedOperator {
                 .filter(node -> node.lost)
                 .map(node -> node.id)
                 .toList();
+        if (replicas.stream().anyMatch(replica -> replica.admission.computeStatementDelayMillis(lostNodes) > 0)) {
+            return;
+        }
         List<ReplicaReport> reports = replicas.stream()
                 .map(replica -> replica.admission.createReport())
                 .toList();
@@ -91,14 +95,51 @@ final class SimulatedOperator {
         }
     }
 
-    /** Applies the remedies of docs/failures.md once. */
-    void repairGroup() {
+    /** Runs {@code confirm-disk} if the disk is current, and every node that it cannot reach is stopped. */
+    void confirmDisk(SimulatedNode node) {
+        SimulatedReplica replica = node.replica;
+        if (replica == null
+                || node.diskOld
+                || replica.admission.getStage() != Stage.COLLECTING
+                || replica.admission.computeStatementDelayMillis(List.of()) > 0) {
+            return;
+        }
+        List<String> runningNodes =
+                simulation.listReplicas().stream().map(other -> other.nodeId).toList();
+        List<ReplicaReport> reports = replica.requestReports(runningNodes, replica.watermark.getIncarnation());
+        if (reports.size() == runningNodes.size()) {
+            String evidence = replica.admission.findOldDiskEvidence(reports);
+            boolean confirmed = evidence == null && replica.admission.declareDiskCurrent();
+            simulation.countEvent(
+                    confirmed ? "confirm-disk succeeds" : "confirm-disk refuses", () -> node.id + " " + evidence);
+        }
+    }
+
+    private boolean holdsDiscardedHistory(SimulatedReplica replica) {
+        ReplicaReport report = replica.admission.createReport();
+        return report.wiped()
+                || simulation.listReplicas().stream()
+                        .map(other -> other.admission.createReport())
+                        .anyMatch(other -> !other.wiped() && report.hasEntriesDiscardedBy(other));
+    }
+
+    /**
+     * Applies the remedies of docs/failures.md once, and restarts each replica that has an old map with the current one. With {@code
+     * selectsHistory}, it also empties each disk that may know of a history which a recovery gave up.
+     */
+    void repairGroup(boolean selectsHistory) {
         for (SimulatedNode node : simulation.nodes.values()) {
-            if (node.replica != null && node.replica.admission.getExclusionReason() != null) {
-                simulation.countEvent("excluded replica", () -> node.id);
+            if (node.replica != null
+                    && (node.replica.admission.getExclusionReason() != null
+                            || (selectsHistory && holdsDiscardedHistory(node.replica)))) {
+                simulation.countEvent("operator empties a disk", () -> node.id);
                 node.replica = null;
                 node.disk = new SimulatedNode.Disk(simulation.mappedReplicas);
                 node.diskOld = true;
+            }
+            if (!node.disk.cachedReplicas.equals(simulation.mappedReplicas)) {
+                node.replica = null;
+                node.disk.cachedReplicas = simulation.mappedReplicas;
             }
             simulation.startNode(node);
         }

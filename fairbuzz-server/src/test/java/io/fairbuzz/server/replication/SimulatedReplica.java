@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.slf4j.helpers.NOPLogger;
 
 /**
  * One process of a {@link SimulatedNode}: a model of SOFAJRaft with pre-vote and joint consensus, under the production
@@ -35,13 +36,15 @@ final class SimulatedReplica implements RaftControl {
     private final Entry initialConfiguration;
     private final Set<Entry> appliedEntries = new HashSet<>();
     private final Map<String, Integer> matchIndexes = new HashMap<>();
+
+    /** Like {@link #matchIndexes}, but also after a lost response. Only the invariants use it. */
+    private final Map<String, Integer> storedIndexes = new HashMap<>();
+
     private final Map<String, Long> responseMillisByNode = new HashMap<>();
     private Entry configuration;
     private String leader;
     private long leaderMillis;
     private int commitIndex;
-    private boolean tracksCommits;
-    private boolean roundsFinished;
     private long ledTerm;
 
     SimulatedReplica(GroupSimulation simulation, SimulatedNode node) {
@@ -53,7 +56,6 @@ final class SimulatedReplica implements RaftControl {
         leaderMillis = startMillis;
         initialConfiguration = new Entry(0, LogPosition.EMPTY, disk.cachedReplicas, List.of());
         configuration = findLoggedConfiguration();
-        tracksCommits = !disk.commitPosition.equals(LogPosition.EMPTY);
         loadedCommitIndex = disk.log.stream()
                 .map(Entry::position)
                 .filter(position -> position.term() == disk.commitPosition.term()
@@ -61,7 +63,11 @@ final class SimulatedReplica implements RaftControl {
                 .mapToLong(LogPosition::index)
                 .max()
                 .orElse(0);
-        watermark = new ReplicaWatermark(node.memory.openStore(), "cluster", simulation.random, SimulatedReplica::halt);
+        watermark = new ReplicaWatermark(
+                node.memory.openStore(() -> simulation.nowMillis),
+                "cluster",
+                simulation.random,
+                SimulatedReplica::halt);
         try {
             recoveryFile = new RecoveryFile(disk.openValue(RecoveryFile.Content.class));
             admission = new ReplicaAdmission(
@@ -69,20 +75,22 @@ final class SimulatedReplica implements RaftControl {
                     new ReplicaAdmission.Environment(
                             nodeId,
                             disk.cachedReplicas,
+                            GroupSimulation.OPTIONS,
                             simulation.groupFormed,
                             () -> Math.max(loadedCommitIndex, commitIndex),
-                            () -> tracksCommits,
                             () -> false,
                             () -> simulation.nowMillis - startMillis,
+                            NOPLogger.NOP_LOGGER,
                             () -> {},
                             SimulatedReplica::halt),
                     new MemberHistory(disk.openValue(String[].class)),
                     recoveryFile,
+                    disk.openValue(ShutdownToken.class),
                     watermark);
+            admission.start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        admission.start();
     }
 
     private static void halt(String message, Throwable cause) {
@@ -119,9 +127,9 @@ final class SimulatedReplica implements RaftControl {
             admission.evaluateRound(
                     requestReports(admission.getNodesToAsk(), watermark.getIncarnation()),
                     simulation.nowMillis - startMillis > GroupSimulation.OPTIONS.getVoteLifetimeMillis());
-        } else if (!roundsFinished) {
-            roundsFinished = true;
+        } else {
             admission.finishRounds();
+            watermark.renewLease();
         }
         if (commitIndex > loadedCommitIndex && simulation.random.nextInt(3) == 0) {
             disk.commitPosition = getPosition(commitIndex);
@@ -152,6 +160,12 @@ final class SimulatedReplica implements RaftControl {
             }
         }
         return reports;
+    }
+
+    /** The first steps of a planned stop. */
+    void storeShutdownToken() {
+        List<String> witnesses = admission.selectWitnesses(requestReports(listPeers(), null));
+        admission.storeShutdownToken(witnesses);
     }
 
     /** Starts a joint configuration if the new members are ready, as {@link GroupAdministrator} does. */
@@ -238,9 +252,11 @@ final class SimulatedReplica implements RaftControl {
         invariants.checkVote(nodeId, term, nodeId, position);
         if (collectVotes(term, false)) {
             simulation.trace(() -> nodeId + " leads term=" + term + " from " + position + " with " + configuration);
+            invariants.checkElection(nodeId, term);
             leader = nodeId;
             leaderMillis = simulation.nowMillis;
             matchIndexes.clear();
+            storedIndexes.clear();
             responseMillisByNode.clear();
             appendEntry(configuration.members(), configuration.oldMembers());
         }
@@ -251,10 +267,11 @@ final class SimulatedReplica implements RaftControl {
         Set<String> voters = new HashSet<>();
         for (String peerId : listPeers()) {
             SimulatedReplica peer = disk.term == startTerm ? sendRequest(peerId, term) : null;
-            if (peer != null
-                    && peer.admission.canSupportCandidate(getLastLogPosition())
-                    && (peer.handleVoteRequest(this, term, preVote) & receiveResponse(peer))) {
-                voters.add(peerId);
+            if (peer != null && peer.admission.canSupportCandidate(getLastLogPosition())) {
+                boolean granted = peer.handleVoteRequest(this, term, preVote);
+                if (receiveResponse(peer) && granted) {
+                    voters.add(peerId);
+                }
             }
         }
         return disk.term == startTerm && admission.getExclusionReason() == null && hasQuorum(voters::contains);
@@ -264,8 +281,9 @@ final class SimulatedReplica implements RaftControl {
         LogPosition position = candidate.getLastLogPosition();
         boolean upToDate = term >= disk.term && position.compareTo(getLastLogPosition()) >= 0;
         if (preVote) {
-            return (hasDeferredInitialElection() && !admission.canSupportCandidate(getLastLogPosition()))
-                    || (upToDate && leader == null && listMembers().contains(candidate.nodeId));
+            return upToDate
+                    && leader == null
+                    && (listMembers().contains(candidate.nodeId) || !position.equals(getLastLogPosition()));
         }
         advanceTerm(term);
         if (!upToDate || (disk.votedFor != null && !disk.votedFor.equals(candidate.nodeId))) {
@@ -279,6 +297,7 @@ final class SimulatedReplica implements RaftControl {
     private void appendEntry(List<String> members, List<String> oldMembers) {
         storeEntry(new Entry(
                 simulation.createEntryId(), new LogPosition(disk.term, disk.log.size() + 1), members, oldMembers));
+        recordQuorumEntries();
     }
 
     private void storeEntry(Entry entry) {
@@ -295,9 +314,24 @@ final class SimulatedReplica implements RaftControl {
             return;
         }
         int matchIndex = peer.disk.term > disk.term ? 0 : peer.handleAppendRequest(this);
+        storedIndexes.merge(peerId, matchIndex, Math::max);
+        recordQuorumEntries();
         if (receiveResponse(peer)) {
             matchIndexes.merge(peerId, matchIndex, Math::max);
+            admission.recordPeerPromise(peerId, disk.term, matchIndex);
             responseMillisByNode.put(peerId, simulation.nowMillis);
+        }
+    }
+
+    private void recordQuorumEntries() {
+        for (int index = disk.log.size();
+                index > commitIndex && getPosition(index).term() == disk.term;
+                index--) {
+            int entryCount = index;
+            if (hasQuorum(peerId -> storedIndexes.getOrDefault(peerId, 0) >= entryCount)) {
+                invariants.recordQuorumEntries(disk.log.subList(commitIndex, entryCount));
+                return;
+            }
         }
     }
 
@@ -341,7 +375,7 @@ final class SimulatedReplica implements RaftControl {
     private void continueAfterCommit() {
         if (ledTerm != disk.term) {
             ledTerm = disk.term;
-            admission.recordLeadership(ledTerm);
+            admission.recordLeadership();
         }
         if (configuration.position().index() <= commitIndex) {
             if (!configuration.oldMembers().isEmpty()) {
@@ -355,7 +389,6 @@ final class SimulatedReplica implements RaftControl {
     private void applyEntries(int endIndex) {
         while (commitIndex < endIndex) {
             Entry entry = disk.log.get(commitIndex++);
-            tracksCommits = true;
             if (!admission.skipsEntry(entry.position().term(), entry.position().index())) {
                 invariants.checkAppliedEntry(entry, disk.term);
                 appliedEntries.add(entry);

@@ -142,6 +142,35 @@ final class TestGroup implements AutoCloseable {
         killed.forEach(replica -> replica.log.close());
     }
 
+    /** Stops the node as SIGTERM does. */
+    void stopNode(String nodeId) {
+        Replica replica = replicas.remove(nodeId);
+        ((RaftReplicationService) replica.service).prepareShutdown();
+        replica.log.close();
+        replica.transport.close();
+    }
+
+    /** Has the effect of a reboot on a stopped node. */
+    void deleteWatermark(String nodeId) throws IOException {
+        Files.delete(WatermarkFile.findPath(nodeId, getDirectory(nodeId)));
+    }
+
+    /** Waits longer than replicas with current disks need to elect a leader. */
+    void assertUnavailable(String... nodeIds) throws InterruptedException {
+        Thread.sleep(7L * options.electionTimeoutMillis());
+        assertThat(findLeader()).isEmpty();
+        for (String nodeId : nodeIds) {
+            assertThat(getReplica(nodeId).log().isRecovering()).isTrue();
+            assertThat(getReplica(nodeId).log().confirmRead()).isCompletedExceptionally();
+        }
+    }
+
+    List<DiskConfirmation.Outcome> confirmDisks(String... nodeIds) {
+        return DiskConfirmation.confirmDisks(
+                getReplica(nodeIds[0]).transport,
+                Stream.of(nodeIds).map(addresses::get).toList());
+    }
+
     /** Makes {@code targetName} a copy of the directory {@code sourceName}, or removes it if there is no source. */
     void replaceDirectory(String targetName, String sourceName) throws IOException {
         FileUtils.deleteDirectory(getDirectory(targetName).toFile());

@@ -1,0 +1,88 @@
+package io.fairbuzz.server.replication;
+
+import io.fairbuzz.core.recovery.Stage;
+import io.fairbuzz.server.transport.MessageType;
+import io.fairbuzz.server.transport.NodeTransport;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * An operator's statement that a node's disk holds everything that the node has ever stored. Its waiting replicas then need only a
+ * quorum, as in plain Raft. The statement changes no log and no membership, and lasts until the node stops.
+ */
+public final class DiskConfirmation {
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    /** One line of the command's output. */
+    public record Outcome(boolean succeeded, String description) {}
+
+    private DiskConfirmation() {}
+
+    /** Sends the statement to all {@code peers} at once, because their replicas may need each other for a quorum. Blocks. */
+    public static List<Outcome> confirmDisks(NodeTransport transport, List<InetSocketAddress> peers) {
+        List<CompletableFuture<Stream<Outcome>>> replies = peers.stream()
+                .map(peer -> transport
+                        .requestAddress(peer, MessageType.RAFT_DISK_CONFIRMATION, new byte[0], TIMEOUT)
+                        .handle((payload, error) -> error == null
+                                ? Stream.of(RecoveryMessages.decode(payload, Outcome[].class))
+                                : Stream.of(new Outcome(
+                                        false,
+                                        peer.getHostString() + ":" + peer.getPort() + ": " + error.getMessage()))))
+                .toList();
+        return replies.stream().flatMap(CompletableFuture::join).toList();
+    }
+
+    /** Runs on the node. Evidence against one replica refuses all of them, because they share the disk. Blocks. */
+    static List<Outcome> confirmLocalDisk(String nodeId, Collection<ReplicaRecovery> replicas) {
+        List<ReplicaRecovery> waitingReplicas = replicas.stream()
+                .filter(replica -> replica.getAdmission().getStage() != Stage.RECOVERED
+                        && replica.getAdmission().isMember())
+                .sorted(Comparator.comparing(ReplicaRecovery::getGroupId))
+                .toList();
+        if (waitingReplicas.isEmpty()) {
+            return List.of(new Outcome(true, nodeId + ": unchanged, because none of its replicas is waiting"));
+        }
+        String evidence = joinAll(waitingReplicas.stream()
+                        .map(replica -> replica.collectAllReports(List.of())
+                                .thenApply(reports -> replica.getAdmission().findOldDiskEvidence(reports))))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        if (evidence != null) {
+            return List.of(new Outcome(
+                    false,
+                    nodeId + ": unchanged, because its disk is old: " + evidence
+                            + ". Start the missing nodes, or see `fairbuzz recover --help` if they are lost"));
+        }
+        return joinAll(waitingReplicas.stream()
+                        .map(replica -> confirmReplica(replica.getGroupId() + " on " + nodeId, replica)))
+                .toList();
+    }
+
+    private static CompletableFuture<Outcome> confirmReplica(String name, ReplicaRecovery replica) {
+        if (!replica.getAdmission().declareDiskCurrent()) {
+            return CompletableFuture.completedFuture(
+                    new Outcome(false, name + ": unchanged, because its log is empty"));
+        }
+        return replica.waitForReport(report -> report.stage() == Stage.RECOVERED, CATCH_UP_TIMEOUT)
+                .thenApply(
+                        caughtUp -> new Outcome(
+                                caughtUp,
+                                name
+                                        + (caughtUp
+                                                ? ": confirmed, and has caught up"
+                                                : ": confirmed, but has not caught up yet. It needs a majority of running replicas whose disks are proven or confirmed")));
+    }
+
+    /** Starts all of {@code futures} before it waits for the first. */
+    private static <T> Stream<T> joinAll(Stream<CompletableFuture<T>> futures) {
+        return futures.toList().stream().map(CompletableFuture::join);
+    }
+}
