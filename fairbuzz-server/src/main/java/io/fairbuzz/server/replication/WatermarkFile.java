@@ -35,12 +35,14 @@ final class WatermarkFile implements WatermarkStore {
     private static final int HEADER_BYTES = 3 * Long.BYTES;
     private static final Duration MIN_ORPHAN_AGE = Duration.ofMinutes(2);
 
+    /** {@code renewed} is false from release 0.4.0, whose idle replicas never write, so that the age of their files means nothing. */
     private record Body(
             String replicaDirectory,
             List<Long> incarnations,
             long lastIncarnation,
             int memberCount,
-            @Nullable String clusterId) {}
+            @Nullable String clusterId,
+            boolean renewed) {}
 
     private record OpenFile(Path path, RandomAccessFile output) {}
 
@@ -53,9 +55,7 @@ final class WatermarkFile implements WatermarkStore {
         this.replicaDirectory = replicaDirectory.toAbsolutePath();
         try {
             Path path = findPath(nodeId, this.replicaDirectory);
-            previousContent = readContent(path);
-            previousContentAgeMillis =
-                    System.currentTimeMillis() - path.toFile().lastModified();
+            readPreviousContent(path);
             // An earlier process that is still alive keeps writing to the unlinked file.
             Files.deleteIfExists(path);
             openFile = new OpenFile(path, new RandomAccessFile(path.toFile(), "rw"));
@@ -123,7 +123,8 @@ final class WatermarkFile implements WatermarkStore {
                 content.incarnations(),
                 content.lastIncarnation(),
                 content.memberCount(),
-                content.clusterId()));
+                content.clusterId(),
+                true));
         writeBytes(encodeHeader(content.term(), content.position(), body.length)
                 .put(body)
                 .array());
@@ -159,19 +160,24 @@ final class WatermarkFile implements WatermarkStore {
                 .putLong(position.index());
     }
 
-    private static Content readContent(Path path) throws IOException {
+    private void readPreviousContent(Path path) throws IOException {
         byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
         Body body = decodeBody(bytes);
+        if (body == null) {
+            return;
+        }
         ByteBuffer header = ByteBuffer.wrap(bytes);
-        return body == null
-                ? Content.EMPTY
-                : new Content(
-                        header.getLong(),
-                        new LogPosition(header.getLong(), header.getLong()),
-                        body.incarnations(),
-                        body.lastIncarnation(),
-                        body.memberCount(),
-                        body.clusterId());
+        previousContent = new Content(
+                header.getLong(),
+                new LogPosition(header.getLong(), header.getLong()),
+                body.incarnations(),
+                body.lastIncarnation(),
+                body.memberCount(),
+                body.clusterId());
+        if (body.renewed()) {
+            previousContentAgeMillis =
+                    System.currentTimeMillis() - path.toFile().lastModified();
+        }
     }
 
     /** Returns null if the process ended before it had written the body. */
