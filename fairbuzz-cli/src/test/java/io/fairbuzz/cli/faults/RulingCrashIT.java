@@ -62,7 +62,7 @@ class RulingCrashIT extends FaultFixture {
 
     @Test
     void survivesCrashWithTheRulingCommittedButUnsent() throws Exception {
-        isolatePrimaryAt("ClosedQuestions", "publishRuling");
+        isolatePrimaryAt("RulingPublisher", "publishRuling");
 
         assertThat(question.histories()).noneMatch(PlayerHistory::hasRuling);
         killPrimaryAndCheckRuling();
@@ -70,7 +70,7 @@ class RulingCrashIT extends FaultFixture {
 
     @Test
     void survivesCrashWithTheRulingSentToSomePlayers() throws Exception {
-        isolatePrimaryAt("ClosedQuestions", "publishRuling").resume();
+        isolatePrimaryAt("RulingPublisher", "publishRuling").resume();
         Polling.waitUntil(() -> question.histories().stream().anyMatch(PlayerHistory::hasRuling), "a ruling", TIMEOUT);
 
         assertThat(question.histories()).anyMatch(history -> !history.hasRuling());

@@ -43,7 +43,7 @@ final class JoinAdmission {
         if (attachment.isStandby()
                 && (seated == null
                         || seated.sessionHash != sessionHash
-                        || !(join.welcomed() || seated.wait.hasMainConnection()))) {
+                        || (!join.welcomed() && seated.wait.hasSessionEnded()))) {
             return DisconnectReason.STALE_JOIN;
         }
         // The seat of this replay has been released, as by a leave on another connection.

@@ -5,6 +5,7 @@ import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.round.Round;
 import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.wait.ConnectionState.CloseCause;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class TokenExpiries {
         expiredConnections.forEach((attachment, player) -> {
             if (!attachment.detached) {
                 attachment.sendDisconnect(DisconnectReason.TOKEN_RENEWAL_REQUIRED);
+                attachment.closeCause = CloseCause.TOKEN_EXPIRY;
                 roster.detachConnection(player, attachment, false, now);
             }
         });

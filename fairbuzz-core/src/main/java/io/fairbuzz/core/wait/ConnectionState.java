@@ -11,6 +11,8 @@ public class ConnectionState {
         RESET,
         /** The gateway closed it for its silence. */
         TIMEOUT,
+        /** The primary closed it, so that the client gets a new token. */
+        TOKEN_EXPIRY,
         /** The client has followed a move. */
         MOVE,
         SESSION_END,

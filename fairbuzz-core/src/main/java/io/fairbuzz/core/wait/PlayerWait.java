@@ -24,6 +24,7 @@ public final class PlayerWait<C extends ConnectionState> {
 
     boolean sessionHadStandby;
     long disconnectedAt;
+    long standbyEndedAt = Long.MIN_VALUE;
 
     // The reconnect timeout. A join does not end it, because the client may have abandoned that join; a frame does.
     boolean running;

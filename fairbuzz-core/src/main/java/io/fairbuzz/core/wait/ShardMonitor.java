@@ -227,6 +227,11 @@ public final class ShardMonitor {
         recordMissingConnections(now);
     }
 
+    /** Returns the last time of an alarm, a node fault or an unresponsive node. */
+    long findLastFault() {
+        return Math.max(Math.max(alarmAt, nodeFaultAt), peerUnresponsiveAt);
+    }
+
     void setMissing(PlayerWait<?> wait, boolean missing) {
         if (missing) {
             missingPlayers.add(wait);

@@ -14,8 +14,8 @@ import io.fairbuzz.core.wait.PlayerWait.Cause;
  * connected   a main connection is responsive       until the gateway reports its deadline
  * silent      none is; all are probed               until every probe has timed out (2 s), or without a standby until the close
  * CLOSED      ended by the page                     2 s + 15 round trips; 7.3 s if a proxy or a client without a standby may rejoin
- * LOST        reset, or closed without that verdict 8.2 s; 16.4 s in a mass reset; 4.6 s once the standby's probe has timed out
- * NODE_FAULT  ended with their gateway or primary   as LOST, and for 4.6 s after joins have ceased to look blocked
+ * LOST        reset, or closed without that verdict 8.2 s; 16.4 s in a mass reset; as CLOSED if both were reset without a fault
+ * NODE_FAULT  ended with their gateway or primary   8.2 s, or longer while joins look blocked; 4.6 s if the standby's probe times out
  * away        none of the above                     not at all
  * </pre>
  *
@@ -113,17 +113,19 @@ public final class WaitPolicy {
             wait.endedTimeoutConfirmed |= connection.liveness == Liveness.TIMED_OUT;
         }
         wait.probeDue |= !connection.standby && !timedOut;
+        wait.standbyEndedAt = connection.standby ? now : wait.standbyEndedAt;
         boolean spare = connection.standby && (wait.hasMainConnection() || wait.cause == Cause.CLOSED);
         if (replaced || spare || connection.away || (timedOut && isUnreachable(wait, 0))) {
             return;
         }
         int settledQuestion = wait.running ? 0 : connection.expiredQuestion;
-        if (closeCause.mayEndSession()) {
-            startTimeout(wait, Cause.CLOSED, computeReloadMicros(wait, connection), now);
-        } else {
-            boolean followsNodeFault = nodeFault || (wait.running && wait.cause == Cause.NODE_FAULT);
-            startTimeout(wait, followsNodeFault ? Cause.NODE_FAULT : Cause.LOST, reconnectMicros, now);
-        }
+        boolean followsNodeFault = nodeFault || (wait.running && wait.cause == Cause.NODE_FAULT);
+        Cause lossCause = followsNodeFault ? Cause.NODE_FAULT : Cause.LOST;
+        startTimeout(
+                wait,
+                closeCause.mayEndSession() ? Cause.CLOSED : lossCause,
+                nodeFault ? reconnectMicros : selectTimeoutMicros(wait, connection, now),
+                now);
         wait.settledQuestion = settledQuestion;
         wait.rejoinExpected |= !timedOut;
         if (nodeFault) {
@@ -242,7 +244,14 @@ public final class WaitPolicy {
 
     /** Estimates for how long an awaited player is still awaited if nothing changes. The cutoff is at {@code cutoffAt}. */
     public long estimateRemainingMicros(PlayerWait<?> wait, long cutoffAt, long maxPresumedMicros, long now) {
+        recordPresumedFault(wait);
         long endAt = wait.running ? now + computeReconnectMicros(wait, maxPresumedMicros, now) : cutoffAt;
+        if (wait.running
+                && (wait.blockedAt > now - Timeouts.SLOW_LINK_MICROS
+                        || (monitor.haveClientsDeparted() && isOutagePresumable(wait)))) {
+            long limitAt = wait.startedAt + wait.timeoutMicros + Timeouts.MAX_PRESUMED_FAULT_MICROS;
+            endAt = Math.max(endAt, now + Math.min(limitAt - now, maxPresumedMicros));
+        }
         if (wait.hasAwaitedConnection(-1) && !wait.isHedging()) {
             endAt = Math.max(endAt, cutoffAt + settings.maxLinkDelayMicros());
         } else if (wait.hasAwaitedConnection(-1) && !isUnreachable(wait, 0)) {
@@ -262,13 +271,28 @@ public final class WaitPolicy {
         return wait.hasTimedOutEverywhere(question) && isProbeConclusive(wait);
     }
 
-    private long computeReloadMicros(PlayerWait<?> wait, ConnectionState connection) {
-        long maxMicros = Timeouts.RELOAD_MICROS + extensionMicros;
-        boolean scaled = connection.closeCause == CloseCause.SESSION_END
-                || (connection.closeCause == CloseCause.UNLOAD && (wait.sessionHadStandby || !standbyEnabled));
-        long scaledMicros =
-                2 * settings.minAllowanceMicros() + RELOAD_ROUND_TRIP_COUNT * connection.getRoundTripMicros();
-        return scaled ? Math.min(scaledMicros, maxMicros) : maxMicros;
+    /** Returns the timeout that follows the end of {@code connection}. */
+    private long selectTimeoutMicros(PlayerWait<?> wait, ConnectionState connection, long now) {
+        long reloadMicros = Timeouts.RELOAD_MICROS + extensionMicros;
+        long shortMicros = Math.min(
+                2 * settings.minAllowanceMicros() + RELOAD_ROUND_TRIP_COUNT * connection.getRoundTripMicros(),
+                reloadMicros);
+        return switch (connection.closeCause) {
+            case SESSION_END -> shortMicros;
+            case UNLOAD -> wait.sessionHadStandby || !standbyEnabled ? shortMicros : reloadMicros;
+            case AMBIGUOUS -> reloadMicros;
+            case RESET, MOVE ->
+                hadSecondConnection(wait, now) && monitor.findLastFault() < now - reconnectMicros
+                        ? shortMicros
+                        : reconnectMicros;
+            case TIMEOUT, TOKEN_EXPIRY -> reconnectMicros;
+        };
+    }
+
+    /** Returns whether a connection that has just ended was one of two, which no small fault of the service ends together. */
+    private static boolean hadSecondConnection(PlayerWait<?> wait, long now) {
+        return wait.sessionHadStandby
+                && (!wait.connections.isEmpty() || wait.standbyEndedAt > now - Timeouts.MASS_DISCONNECT_MICROS);
     }
 
     /** A running timeout is never shortened. */
@@ -311,8 +335,7 @@ public final class WaitPolicy {
             timeoutMicros += reconnectMicros; // A proxy may pass the new page's first attempt to that node.
         }
         long presumedMicros = timeoutMicros - elapsedMicros;
-        // That nobody is heard after every page has closed is no sign of an outage.
-        if (!closed || monitor.lastClientSilentAt >= wait.startedAt) {
+        if (isOutagePresumable(wait)) {
             presumedMicros = timeoutMicros - monitor.hearingClock.getElapsedMicros(wait.startedAt, now);
         }
         if (wait.blockedAt > wait.startedAt) {
@@ -321,6 +344,11 @@ public final class WaitPolicy {
                     Math.max(presumedMicros, restartedMicros - monitor.clock.getElapsedMicros(wait.blockedAt, now));
         }
         return limitPresumption(wait, timeoutMicros - elapsedMicros, presumedMicros, maxPresumedMicros);
+    }
+
+    /** That nobody is heard after every page has closed is no sign of an outage. */
+    private boolean isOutagePresumable(PlayerWait<?> wait) {
+        return wait.cause != Cause.CLOSED || monitor.lastClientSilentAt >= wait.startedAt;
     }
 
     /** The acts of players would explain a presumed fault too, so it must not lead to the wall-time limit. */

@@ -33,6 +33,22 @@ class ProgressTest {
     }
 
     @Test
+    void progressDuringAPresumedFaultCountsDownToItsLimit() {
+        shard.advanceMillis(5000);
+        shard.openQuestion(1, 600);
+        player.session.onPass(1, shard.now, shard.now);
+        shard.gatewayA.paused = true;
+        shard.peerUnresponsive = true;
+        shard.advanceMillis(5000);
+        long remainingMillis = player.progress.getLast().remainingMicros() / 1000;
+        shard.advanceMillis(remainingMillis - 1100);
+        assertThat(player.ruling).isNull();
+        shard.advanceMillis(1200);
+
+        assertThat(player.ruling).isNotNull();
+    }
+
+    @Test
     void noProgressIsSentWhileSomeNodeCannotReadIt() {
         shard.protocolVersion = 4;
         loseOnePlayer();

@@ -6,6 +6,7 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RoomSettings;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -277,13 +278,32 @@ class StandbyTest {
         assertRulingAfter(2000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0, 2000", "2000, 0, 8200", "0, 1, 16400"})
+    void resetOfBothConnectionsIsAwaitedLongerOnlyIfAFaultMayExplainIt(
+            int intervalMillis, int neighborCount, int expectedMillis) {
+        List<TestConnection> resetNeighbors = IntStream.range(0, neighborCount)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "neighbor" + index))
+                .toList();
+        standby.session.onClosed(false);
+        shard.advanceMillis(intervalMillis);
+        shard.openQuestion(1, 600);
+        other.session.onPass(1, shard.now, shard.now);
+        main.session.onClosed(false);
+        resetNeighbors.forEach(neighbor -> neighbor.session.onClosed(false));
+
+        assertRulingAfter(expectedMillis);
+    }
+
     @Test
-    void resetOfBothConnectionsGetsTheReconnectAllowance() {
+    void standbyMayJoinAfterTheLossOfItsMainConnection() {
+        standby.session.onClosed(false);
         openQuestionAndAnswer();
         main.session.onClosed(false);
-        standby.session.onClosed(false);
+        TestConnection lateStandby = shard.joinStandby(shard.gatewayB, "player");
+        shard.advanceMillis(200);
 
-        assertRulingAfter(8200);
+        assertWinOn(lateStandby);
     }
 
     @Test
