@@ -5,6 +5,7 @@ import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.core.wait.ConnectionState.CloseCause;
 import io.fairbuzz.core.wait.PlayerWait.Cause;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides for how long one room awaits each player. With the default settings:
@@ -32,13 +33,13 @@ public final class WaitPolicy {
 
     private final RoomSettings settings;
     private final ShardMonitor monitor;
-    /** Whether this node's operator lets clients have a standby. Otherwise one connection's probe is conclusive. */
-    private final boolean standbyEnabled;
+    /** False if the operator has disabled standbys, so that one connection's probe is conclusive. */
+    private final BooleanSupplier standbyEnabled;
 
     private final long extensionMicros;
     private final long reconnectMicros;
 
-    public WaitPolicy(RoomSettings settings, ShardMonitor monitor, boolean standbyEnabled) {
+    public WaitPolicy(RoomSettings settings, ShardMonitor monitor, BooleanSupplier standbyEnabled) {
         this.settings = settings;
         this.monitor = monitor;
         this.standbyEnabled = standbyEnabled;
@@ -256,7 +257,7 @@ public final class WaitPolicy {
             endAt = Math.max(endAt, cutoffAt + settings.maxLinkDelayMicros());
         } else if (wait.hasAwaitedConnection(-1) && !isUnreachable(wait, 0)) {
             long timeoutMicros = isProbeConclusive(wait)
-                    ? Timeouts.getProbeTimeoutMicros(settings, standbyEnabled)
+                    ? Timeouts.getProbeTimeoutMicros(settings, standbyEnabled.getAsBoolean())
                     : settings.maxLinkDelayMicros() + reconnectMicros;
             endAt = Math.max(endAt, wait.silentAt + timeoutMicros);
         }
@@ -264,7 +265,7 @@ public final class WaitPolicy {
     }
 
     private boolean isProbeConclusive(PlayerWait<?> wait) {
-        return !standbyEnabled || wait.hasStandby();
+        return !standbyEnabled.getAsBoolean() || wait.hasStandby();
     }
 
     private boolean isUnreachable(PlayerWait<?> wait, int question) {
@@ -279,7 +280,7 @@ public final class WaitPolicy {
                 reloadMicros);
         return switch (connection.closeCause) {
             case SESSION_END -> shortMicros;
-            case UNLOAD -> wait.sessionHadStandby || !standbyEnabled ? shortMicros : reloadMicros;
+            case UNLOAD -> wait.sessionHadStandby || !standbyEnabled.getAsBoolean() ? shortMicros : reloadMicros;
             case AMBIGUOUS -> reloadMicros;
             case RESET, MOVE ->
                 hadSecondConnection(wait, now) && monitor.findLastFault() < now - reconnectMicros

@@ -333,9 +333,11 @@ class StandbyTest {
         assertThat(shard.gatewayA.core.canOfferStandby()).isFalse();
     }
 
-    @Test
-    void withoutStandbysOneSilentConnectionTimesOutAfterTheMaxLinkDelay() {
+    @ParameterizedTest
+    @CsvSource({"5, 2700", "4, 11700"})
+    void withoutStandbysOneSilentConnectionTimesOutAfterTheMaxLinkDelay(int protocolVersion, int expectedMillis) {
         shard = new ShardFixture();
+        shard.protocolVersion = protocolVersion;
         shard.gatewayA.silenceMonitor.setStandbyEnabled(false);
         shard.gatewayB.silenceMonitor.setStandbyEnabled(false);
         joinMainConnections();
@@ -343,7 +345,7 @@ class StandbyTest {
         main.silent = true;
         openQuestionAndAnswer();
 
-        assertRulingAfter(2700);
+        assertRulingAfter(expectedMillis);
     }
 
     private void createRoom(RoomSettings settings) {
