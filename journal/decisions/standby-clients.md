@@ -11,6 +11,18 @@ A join did not say that it was a standby, so each node saw half of its connectio
 the primary's node. The client already had a connection there, so it closed the moving one and dialed another node, which did the same.
 Only the limit of two moves for each player and node ended the loop. The generator also counted each of the 6,079 first standby dials as a reconnection.
 
+## Standbys filled a proxy
+
+With 0.4.0's standby, `single_url_frozen_node_loses_answer` lost an answer in 1 of 4 runs. The first version of this one did so in 4 of 7.
+In it, 120 players use one nginx with the default of 512 `worker_connections`, and a node freezes. Each connection takes two slots, so standbys raise the
+use from 240 to 480. The loser was on a 900 ms link and had no standby yet, after two `same_node` refusals. All its handshakes in 46 s
+failed, and nginx logged `512 worker_connections are not enough`. The other players had taken the last slots with new standbys, while their
+connections to the frozen node still held theirs: a WebSocket's close waits up to 30 s for a reply.
+
+So a session now dials a standby only while it has one other connection, and not within 30 s of closing a silent one. A slow link also makes no
+parallel attempts while its promotion is pending. RESULT The price is that these players have no standby in the next question after a node froze.
+A killed node resets its connections, so it does not cause that delay.
+
 ## Decisions
 
 | Question | Options | Choice and reason |

@@ -189,12 +189,11 @@ export class ConnectionPool {
     if (this.state === 'connecting' && this.#listener.isReplaced()) this.stop('replaced');
     if (this.isStopped) return;
     if (!this.#isSuspended?.()) this.#isSuspended = undefined;
-    const healthyConnections = this.#listHealthyConnections();
-    if (healthyConnections.length === 0 && !this.#isRecovering) this.#startRecovery();
+    if (this.#listHealthyConnections().length === 0 && !this.#isRecovering) this.#startRecovery();
     this.#closeExpiredConnections();
     if (this.#isRecovering) this.#continueRecovery();
     else if (!this.#usesStandby()) this.#standby.close(CLOSE_CODE_SURPLUS);
-    else if (healthyConnections.length === 1) this.#standby.applyPolicy(healthyConnections[0]);
+    else if (this.#connections.length === 1) this.#standby.applyPolicy(this.#connections[0]);
     if (this.isStopped) return;
 
     if (this.#connections.some((connection) => this.#isResponsive(connection))) {
@@ -310,6 +309,7 @@ export class ConnectionPool {
     if (attempts.length === 0 || nowMs < this.#preferredUntilMs || nowMs >= endMs || endMs === Infinity)
       return Infinity;
     if (attempts.length >= MAX_PARALLEL_ATTEMPT_COUNT || attempts.some(({ isOpen }) => isOpen)) return Infinity;
+    if (this.#connections.some((other) => other.isPromoting && this.#isResponsive(other))) return Infinity;
     const [{ dialedAtMs, overdueAtMs }] = attempts;
     const delayMs = dialedAtMs + attempts.length * PARALLEL_ATTEMPT_INTERVAL_MS - nowMs;
     if (delayMs > 0) return delayMs;
@@ -465,7 +465,10 @@ export class ConnectionPool {
   #closeConnections(predicate, code = CLOSE_CODE_SURPLUS, reason = '') {
     const closedConnections = this.#connections.filter(predicate);
     this.#connections = this.#connections.filter((connection) => !closedConnections.includes(connection));
-    for (const connection of closedConnections) connection.close(code, reason);
+    for (const connection of closedConnections) {
+      connection.close(code, reason);
+      this.#standby.recordClose(connection);
+    }
   }
 
   #listHealthyConnections() {

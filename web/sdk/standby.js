@@ -7,6 +7,11 @@ import { EndpointProber } from './endpoint-prober.js';
 const INITIAL_DELAY_MS = 1000;
 /** A failure affects many sessions, and those without a main connection must get their handshakes first. */
 const DELAY_AFTER_LOSS_MS = 10_000;
+/**
+ * A silent connection keeps its slots at a proxy until its closing handshake times out. Standbys that are dialed
+ * meanwhile can fill the proxy, which then refuses the players who have no connection.
+ */
+const CLOSING_TIMEOUT_MS = 30_000;
 const INITIAL_BACKOFF_MS = 500;
 /** Behind a sticky load balancer, every attempt fails. */
 const MAX_BACKOFF_MS = 300_000;
@@ -40,6 +45,7 @@ export class Standby {
   #hedgedQuestion = 0;
   #backoffMs = INITIAL_BACKOFF_MS;
   #nextDialAtMs = Infinity;
+  #closingEndMs = -Infinity;
   #prober = new EndpointProber();
   #endpoints;
   #listener;
@@ -60,16 +66,27 @@ export class Standby {
 
   /**
    * Dials or replaces the standby. A welcomed one is replaced only between questions, because a reply may still arrive on it.
-   * @param {Connection} main The session's only healthy connection.
+   * @param {Connection} main The session's only other connection.
    */
   applyPolicy(main) {
     if (main.welcome !== this.#mainWelcome) this.#adoptMain(main);
     const connection = this.#connection;
     if (connection && this.#needsReplacement(connection) && (!connection.isWelcomed || this.#listener.isSettled())) {
       connection.close(CLOSE_CODE_SURPLUS);
+      this.recordClose(connection);
       this.#handleLoss(connection);
     }
     if (!this.#connection && performance.now() >= this.#nextDialAtMs) this.#dialNextUrl(main);
+  }
+
+  /**
+   * Postpones the next dial if `closed` was silent.
+   * @param {Connection} closed A connection that the session has just closed.
+   */
+  recordClose(closed) {
+    if (!closed.isWelcomed || !this.#listener.isOverdue(closed)) return;
+    this.#closingEndMs = performance.now() + CLOSING_TIMEOUT_MS;
+    this.#scheduleDial(DELAY_AFTER_LOSS_MS);
   }
 
   /** Gives up the connection without closing it. */
@@ -135,7 +152,7 @@ export class Standby {
   /** @param {number} maxDelayMs */
   #scheduleDial(maxDelayMs) {
     const delayMs = Math.round(maxDelayMs * (MIN_JITTER + (1 - MIN_JITTER) * Math.random()));
-    this.#nextDialAtMs = this.#urls.length > 0 ? performance.now() + delayMs : Infinity;
+    this.#nextDialAtMs = this.#urls.length > 0 ? Math.max(performance.now(), this.#closingEndMs) + delayMs : Infinity;
   }
 
   /** @param {Connection} main */

@@ -18,6 +18,12 @@ final class Standby implements SessionConnection.Owner {
     /** A failure affects many sessions, and those without a main connection must get their handshakes first. */
     private static final long DELAY_AFTER_LOSS_MICROS = 10_000_000;
 
+    /**
+     * A silent connection keeps its slots at a proxy until its closing handshake times out. Standbys that are dialed
+     * meanwhile can fill the proxy, which then refuses the players who have no connection.
+     */
+    private static final long CLOSING_TIMEOUT_MICROS = 30_000_000;
+
     private static final long INITIAL_BACKOFF_MICROS = 500_000;
 
     /** Behind a sticky load balancer, every attempt fails. */
@@ -60,6 +66,7 @@ final class Standby implements SessionConnection.Owner {
 
     private long backoffMicros = INITIAL_BACKOFF_MICROS;
     private long nextDialMicros = NEVER;
+    private long closingEndMicros = Long.MIN_VALUE;
 
     Standby(
             Listener listener,
@@ -77,7 +84,7 @@ final class Standby implements SessionConnection.Owner {
     }
 
     /**
-     * Dials or replaces the standby of {@code currentMain}, the session's only healthy connection. A welcomed standby is
+     * Dials or replaces the standby of {@code currentMain}, the session's only other connection. A welcomed standby is
      * replaced only between questions, because a reply may still arrive on it. Returns when the next call is due.
      */
     long applyPolicy(SessionConnection currentMain, long nowMicros) {
@@ -93,12 +100,21 @@ final class Standby implements SessionConnection.Owner {
                 return nowMicros + ConnectionPool.LOCAL_LAG_CHECK_MICROS;
             }
             connection.close(CloseCodes.SURPLUS);
+            recordClose(connection, nowMicros);
             handleLoss(connection, nowMicros);
         }
         if (connection == null && nowMicros >= nextDialMicros) {
             dialNextUrl(nowMicros);
         }
         return connection == null ? nextDialMicros : connection.overdueMicros;
+    }
+
+    /** Postpones the next dial if {@code closed}, which the session has just closed, was silent. */
+    void recordClose(SessionConnection closed, long nowMicros) {
+        if (closed.isWelcomed() && !closed.isResponsive(nowMicros)) {
+            closingEndMicros = nowMicros + CLOSING_TIMEOUT_MICROS;
+            scheduleDial(DELAY_AFTER_LOSS_MICROS, nowMicros);
+        }
     }
 
     boolean isWelcomed() {
@@ -212,7 +228,8 @@ final class Standby implements SessionConnection.Owner {
     private void scheduleDial(long maxDelayMicros, long nowMicros) {
         nextDialMicros = urls.isEmpty()
                 ? NEVER
-                : nowMicros + Math.round(maxDelayMicros * (MIN_JITTER + (1 - MIN_JITTER) * random.getAsDouble()));
+                : Math.max(nowMicros, closingEndMicros)
+                        + Math.round(maxDelayMicros * (MIN_JITTER + (1 - MIN_JITTER) * random.getAsDouble()));
     }
 
     private void dialNextUrl(long nowMicros) {
