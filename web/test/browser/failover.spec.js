@@ -60,3 +60,19 @@ test('two tabs with one spectator link both outlast their node', async ({ cluste
   await room.openQuestion();
   for (const screen of [first, second]) await expect(screen.outcome).toContainText('Nobody won this question');
 });
+
+test('a page whose node is killed continues on its standby', async ({ cluster, room, joinPlayer }) => {
+  const ada = await joinPlayer('ada');
+  await ada.waitForStandby();
+  await room.openQuestion();
+  await ada.buzzer.hover();
+
+  cluster.killNode(cluster.nodes[0]);
+  await ada.tapButton('Buzz');
+
+  await expect(ada.outcome).toContainText('You won!');
+  expect(ada.sentMessages).toContainEqual({ type: 'promote' });
+  const [, standbyNode, nextMainNode] = ada.listWelcomedNodes();
+  expect(nextMainNode).toBe(standbyNode);
+  expect((await room.waitForRuling()).ranking.map((entry) => entry.reaction_us)).toEqual(ada.getSentReactionsUs());
+});

@@ -13,7 +13,8 @@ test('on a 900 ms link, one request precedes the WebSocket, and a reload downloa
   expect(link.httpLog.splice(0).slice(0, 3)).toEqual(['GET /play', '200', 'GET /v1/play']);
 
   await ada.reloadPage();
-  expect(link.httpLog.slice(0, 3)).toEqual(['GET /play', '304', 'GET /v1/play']);
+  // The old page may be dialing its standby during the reload.
+  expect(link.httpLog.filter((entry) => !['GET /v1/play', '101'].includes(entry))).toEqual(['GET /play', '304']);
 });
 
 test('a damaged join link shows a page, which repairs the link if its token is whole', async ({ page, room }) => {

@@ -161,17 +161,18 @@ test('wall-clock steps of one hour during a question change no ranking', async (
   expect((await room.waitForRuling()).ranking.map((entry) => entry.player_id)).toEqual(['ada', 'bo']);
 });
 
-test('a closed page is awaited only until its ordinary deadline', async ({ room, joinPlayer }) => {
+test('a closed page is awaited only for the time of a reload', async ({ room, joinPlayer }) => {
   const [ada] = [await joinPlayer('ada'), await joinPlayer('bo')];
+  await ada.waitForStandby();
   await room.openQuestion({ answer_window_ms: 1500 });
   const openedAtMs = performance.now();
   await ada.page.goto('about:blank');
   const ruling = await room.waitForRuling();
   expect(ada.sentMessages.map(({ type }) => type)).not.toContain('pass');
-  // Without close code 4005 or 1001, the wait is a reconnect allowance, which ends with players_away.
-  expect(ruling.close_reason).toBe('deadline');
-  // A reload's 7.3 s, and 2.4 s of slack.
-  expect(performance.now() - openedAtMs).toBeLessThan(9700);
+  expect(ruling).toMatchObject({ close_reason: 'players_away', missing_count: 1 });
+  // A reload gets 2 s and six round trips. A reconnect allowance would be 8.2 s.
+  expect(performance.now() - openedAtMs).toBeGreaterThan(2000);
+  expect(performance.now() - openedAtMs).toBeLessThan(6000);
 });
 
 for (const action of ['navigate', 'close']) {

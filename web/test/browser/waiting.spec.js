@@ -1,5 +1,7 @@
 import { expect } from '@playwright/test';
 import { checkLayout, PHONE_VIEWPORT, test } from './support/fixtures.js';
+import { CAPITAL_QUESTION } from './support/questions.js';
+import { Room } from './support/room.js';
 import { joinScriptedPlayers } from './support/scripted-players.js';
 
 test('the countdown continues after the tap', async ({ context, room, joinPlayer }) => {
@@ -34,4 +36,32 @@ test('a page whose WebSockets fail says so, and joins once they work', async ({ 
   await page.evaluate(() => (document.title = 'unblocked'));
   await expect(page.getByText('Waiting for the next question')).toBeVisible({ timeout: 60_000 });
   await expect(page.locator('#outcome')).not.toContainText('WebSockets');
+});
+
+test('after the cutoff, players and the projector see what the room waits for', async ({
+  cluster,
+  context,
+  openPhone,
+}) => {
+  const { room_id } = await cluster.callApi('POST', 'rooms', { min_allowance_ms: 5000, max_link_delay_ms: 5000 });
+  const room = new Room(cluster, room_id);
+  await joinScriptedPlayers(context, room, [{ playerId: 'silent' }]);
+  const ada = await openPhone(await room.createJoinUrl('ada'));
+  const { tokens } = await room.callApi('POST', 'tokens', { player_ids: ['screen'], role: 'spectator' });
+  const screen = await openPhone(new URL(`#token=${tokens[0].token}`, ada.page.url()).href);
+  await screen.page.setViewportSize({ width: 1280, height: 720 });
+  await room.openQuestion({ ...CAPITAL_QUESTION, answer_window_ms: 5000 });
+  await ada.tapButton('Canberra');
+
+  await Promise.all(
+    Object.entries({ player: ada, spectator: screen }).map(async ([name, { page }]) => {
+      // The wait is too short for the growing intervals of an assertion.
+      await page.waitForFunction(() =>
+        /· \d s.*Waiting for 1 of 2 players/s.test(document.querySelector('main')?.textContent ?? ''),
+      );
+      await checkLayout(page, `${name}-waiting`);
+    }),
+  );
+  await expect(ada.outcome).toContainText('You won!');
+  await expect(screen.outcome).not.toContainText('Waiting');
 });

@@ -88,6 +88,15 @@ export class PlayerPage {
     return this.sentMessages.filter(({ type, standby }) => type === 'promote' || (type === 'join' && !standby)).length;
   }
 
+  /** Returns the `node` of each welcome. */
+  listWelcomedNodes() {
+    return this.receivedMessages.filter(({ type }) => type === 'welcome').map(({ node }) => node);
+  }
+
+  async waitForStandby() {
+    await expect.poll(() => new Set(this.listWelcomedNodes()).size).toBe(2);
+  }
+
   /** Returns the distinct `reaction_us` values of all sent answers. */
   getSentReactionsUs() {
     return [...new Set(this.sentMessages.filter(({ type }) => type === 'answer').map((answer) => answer.reaction_us))];
