@@ -20,7 +20,8 @@ failed, and nginx logged `512 worker_connections are not enough`. The other play
 connections to the frozen node still held theirs: a WebSocket's close waits up to 30 s for a reply.
 
 So a session now dials a standby only while it has one other connection, and not within 30 s of closing a silent one. A slow link also makes no
-parallel attempts while its promotion is pending. RESULT The price is that these players have no standby in the next question after a node froze.
+parallel attempts while its promotion is pending. With both changes, 12 of 12 runs passed, and nginx logged no alert. They were not measured separately.
+The price is that these players have no standby in the next question after a node froze.
 A killed node resets its connections, so it does not cause that delay.
 
 ## Decisions
