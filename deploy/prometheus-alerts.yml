@@ -62,11 +62,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has over 1,000 queued shard tasks. Add nodes."
       - alert: FairbuzzConnectionLimitNear
-        expr: fairbuzz_gateway_player_connections > 0.8 * fairbuzz_gateway_player_connections_limit
+        expr: fairbuzz_gateway_player_connections + fairbuzz_gateway_standby_connections > 0.8 * fairbuzz_gateway_player_connections_limit
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses over 80% of its player connections. Add nodes."
+          summary: "{{ $labels.instance }} uses over 80% of its player connections, standbys included. Add nodes."
       - alert: FairbuzzSeatLimitNear
         expr: fairbuzz_seat_budget_usage > 0.8
         for: 1m
