@@ -1,20 +1,32 @@
 package io.fairbuzz.cli.proxy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.client.host.HostClientOptions;
+import io.fairbuzz.loadtest.faults.Polling;
+import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.host.PlayerGrant;
 import io.fairbuzz.protocol.host.QuestionBody;
 import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.host.Ruling;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What must hold behind every load balancer: the faster player wins each question, whatever happens to one node. */
 abstract class BalancerScenarios extends BalancedClusterFixture {
     private static final int ROOM_COUNT = 12;
+
+    /** A cluster with under 256 players moves nobody. */
+    private static final int MOVED_PLAYER_COUNT = 300;
 
     private final List<String> roomIds = new ArrayList<>();
     private int question;
@@ -80,7 +92,27 @@ abstract class BalancerScenarios extends BalancedClusterFixture {
         playQuestion();
     }
 
-    private void seatPlayers() {
+    /** Joins a room's players through the balancer's own URL, and waits until {@code minPercent} are on the primary's node. */
+    void assertPlayersMoveToTheirPrimary(int minPercent) throws Exception {
+        String roomId = host.createRoom(RoomSettings.DEFAULT).join();
+        String primary = host.getRoom(roomId).join().primary();
+        List<String> playerIds = IntStream.range(0, MOVED_PLAYER_COUNT)
+                .mapToObj(index -> "p" + index)
+                .toList();
+
+        host.createTokens(roomId, playerIds).join().stream()
+                .map(grant -> joinPlayer(grant.token(), getBalancerEndpoints(), 200_000))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        waitForStatus(
+                minPercent + "% of the players to be on " + primary,
+                status -> status.nodes().stream()
+                        .anyMatch(node -> node.nodeId().equals(primary)
+                                && 100 * node.playerCount() >= minPercent * MOVED_PLAYER_COUNT));
+    }
+
+    private void seatPlayers() throws Exception {
         roomIds.clear();
         question = 0;
         List<CompletableFuture<?>> welcomes = new ArrayList<>();
@@ -92,7 +124,26 @@ abstract class BalancerScenarios extends BalancedClusterFixture {
             welcomes.add(joinPlayer(grants.getLast().token(), getBalancerEndpoints(), 600_000));
         }
         welcomes.forEach(CompletableFuture::join);
+        Polling.waitUntil(() -> countStandbys() == 2 * ROOM_COUNT, "a standby of every player", Duration.ofSeconds(60));
         playQuestion();
+    }
+
+    /** Metrics describe one node, so they are read past the balancer. */
+    private int countStandbys() throws IOException {
+        ClusterManifest manifest = cluster.getManifest();
+        List<URI> urls = manifest.nodes().stream()
+                .map(node -> URI.create(node.httpUrl()))
+                .toList();
+        try (HostClient nodes = new HostClient(HostClientOptions.of(urls, manifest.apiKey()))) {
+            return IntStream.range(0, urls.size())
+                    .mapToObj(index -> nodes.sendOnce(index, "GET", "/metrics", null)
+                            .join()
+                            .body())
+                    .flatMap(body -> new String(body, UTF_8).lines())
+                    .filter(line -> line.startsWith("fairbuzz_gateway_standby_connections"))
+                    .mapToInt(line -> (int) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                    .sum();
+        }
     }
 
     private void playDuring(Runnable operation) {

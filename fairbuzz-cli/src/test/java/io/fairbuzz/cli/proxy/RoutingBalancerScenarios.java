@@ -5,15 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.protocol.host.PlayerGrant;
 import io.fairbuzz.protocol.host.RoomSettings;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What holds in addition behind a load balancer that routes on the {@code node} parameter. */
 abstract class RoutingBalancerScenarios extends BalancerScenarios {
-    /** A cluster with under 256 players moves nobody. */
-    private static final int PLAYER_COUNT = 300;
-
     @Test
     void eachEndpointReachesItsNodeAndAnUnknownOneReachesAny() {
         String roomId = host.createRoom(RoomSettings.DEFAULT).join();
@@ -27,20 +22,7 @@ abstract class RoutingBalancerScenarios extends BalancerScenarios {
 
     @Test
     void playersOfThePlainUrlMoveToTheirPrimary() throws Exception {
-        String roomId = host.createRoom(RoomSettings.DEFAULT).join();
-        String primary = host.getRoom(roomId).join().primary();
-        List<String> playerIds =
-                IntStream.range(0, PLAYER_COUNT).mapToObj(index -> "p" + index).toList();
-
-        host.createTokens(roomId, playerIds).join().stream()
-                .map(grant -> joinPlayer(grant.token(), getBalancerEndpoints(), 200_000))
-                .toList()
-                .forEach(CompletableFuture::join);
-
-        waitForStatus(
-                "all players to be on " + primary,
-                status -> status.nodes().stream()
-                        .allMatch(node -> node.playerCount() == (node.nodeId().equals(primary) ? PLAYER_COUNT : 0)));
+        assertPlayersMoveToTheirPrimary(100);
     }
 
     private String joinNode(String roomId, String nodeId) {
