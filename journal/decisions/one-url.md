@@ -28,8 +28,8 @@ is gone, so the refusal stays. It now also covers minted tokens: reading an open
 
 ## Placement if the balancer ignores the parameter
 
-A move then reaches its target once in N tries, and each node moves a player at most twice in 10 minutes. By that arithmetic, not by measurement,
-most players of three nodes reach the primary, and a cluster of 100 would move each player dozens of times. So a connection that arrives
+A move then reaches its target once in N tries, and each node moves a player at most twice in 10 minutes. With four nodes, `RoundRobinBalancerIT` has
+60% of 300 players on the primary's node within seconds, against 25% by chance. A cluster of 100 would move each player dozens of times; that is calculated, not measured. So a connection that arrives
 at another node than the available one it asked for is left alone if more than five nodes are available.
 
 ## The standby's node
@@ -41,6 +41,12 @@ the room would send a large room's standbys to one node.
 A standby takes only a free slot. The first design let standbys fill the node to 95% and yield to joins. That leaves 4% for
 handshakes, so in a mass reconnect the node would have evicted returning players before they could send their joins.
 A new connection above the eviction threshold therefore closes a standby first.
+
+## HAProxy's paused nodes
+
+HAProxy marks a paused node down within 2 s, but a host request that it has already passed there waits for the client's timeout of 8 s.
+`on-marked-down shutdown-sessions`, on the hosts' backend only, cut the test that plays two questions during a pause from 21 s to 6.5 s.
+On the players' backend it would cut off the players of a draining node.
 
 ## reuseport
 
