@@ -61,6 +61,14 @@ if a shard is slow. It is not part of any wait for a ruling, and an opening with
 
 Each node also remembers the rooms that it failed to open, which covers the retries of a 0.4.0 client.
 
+## Missed at first
+
+A model tester who had not written the code found three gaps on real processes:
+
+- A retry named a room that had revealed and was then deleted, and so learned nothing from it. The tombstone now keeps the number of a last question that was withheld.
+- The metric of late winners rose only for a correct answer, and a read-only key can scrape it. It now counts at the release.
+- An explicit `after_window` was ignored during an upgrade. It is now refused.
+
 ## Measured
 
 One run on three local nodes: 4,000 players in 400 rooms, 5 bulk openings with a 600 ms window. Other work overloaded the machine, so the generator
@@ -77,6 +85,7 @@ declared its latencies invalid. It found no broken promise. No run without withh
 
 - Requests that share no room and name none in `other_rooms` are separate openings, unless one retries failed rooms on the same node.
   They equal two uses of one question, whose secrecy is the host's.
+- So is a retry whose earlier rooms were all lost in a recovery, or were deleted after further questions.
 - If no shard with an earlier room replies within 200 ms, a retry or a late batch does not learn of that room. This needs a second fault, and
   looks like a first attempt beside a failover. Assuming the worst would unverify 4,000 rooms whenever one shard is slow.
 

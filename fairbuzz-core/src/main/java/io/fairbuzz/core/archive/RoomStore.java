@@ -103,6 +103,19 @@ public final class RoomStore {
         store.delete(ArchiveKeys.createRoomKey(roomId));
     }
 
+    /** Adds to a tombstone that the room ended with a bulk opening's {@code question}, whose retry must know of that ruling. */
+    public void putRevealedQuestion(String roomId, int question) {
+        store.put(
+                ArchiveKeys.createTombstoneKey(roomId),
+                new BinaryWriter().writeNumber(question).toByteArray());
+    }
+
+    /** Returns the value of {@link #putRevealedQuestion}, or 0. */
+    public int findRevealedQuestion(String roomId) {
+        byte[] tombstone = store.get(ArchiveKeys.createTombstoneKey(roomId));
+        return tombstone == null || tombstone.length == 0 ? 0 : new BinaryReader(tombstone).readInt();
+    }
+
     public boolean isDeleted(String roomId) {
         return store.get(ArchiveKeys.createTombstoneKey(roomId)) != null;
     }

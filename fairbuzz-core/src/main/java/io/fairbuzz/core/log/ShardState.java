@@ -9,6 +9,7 @@ import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.WriteOutcomeStore;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.model.RulingSummary;
@@ -352,7 +353,12 @@ public final class ShardState {
         }
         countRoom(room, -1);
         liveRooms.remove(room.getId());
+        QuestionSettings last = archive.findStoredBody(room.getId(), room.getLastRuled());
         lifecycle.deleteRoom(room.getId(), delete.appendsToFeed());
+        // Only protocol version 5 withholds, so an earlier release's log replays unchanged.
+        if (last != null && last.withholding() != null) {
+            archive.getRooms().putRevealedQuestion(room.getId(), room.getLastRuled());
+        }
         return true;
     }
 

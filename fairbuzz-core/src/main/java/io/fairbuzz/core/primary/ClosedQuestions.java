@@ -60,7 +60,8 @@ final class ClosedQuestions {
             attachment.sendReply(message.submissionId(), refusal);
             if (effective) {
                 environment.observeVerdict(refusal);
-                if (LateWinners.load(archive, header).wouldHaveWon(playerId, judged)) {
+                if (state.findWithheldRuling(roomId) != message.question()
+                        && LateWinners.load(archive, header).wouldHaveWon(playerId, judged)) {
                     environment.observeLateWinner();
                 }
             }

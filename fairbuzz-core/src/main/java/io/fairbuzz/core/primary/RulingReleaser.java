@@ -25,7 +25,7 @@ final class RulingReleaser {
     private final ServiceClock clock;
     private final TimerQueue timers;
     private final QuestionAges ages;
-    private final long clockId;
+    private final ReplicaEnvironment environment;
 
     RulingReleaser(
             ShardState state,
@@ -34,14 +34,14 @@ final class RulingReleaser {
             ServiceClock clock,
             TimerQueue timers,
             QuestionAges ages,
-            long clockId) {
+            ReplicaEnvironment environment) {
         this.state = state;
         this.rooms = rooms;
         this.pipeline = pipeline;
         this.clock = clock;
         this.timers = timers;
         this.ages = ages;
-        this.clockId = clockId;
+        this.environment = environment;
     }
 
     /** Takes over from an earlier primary. A question of unknown age is withheld for a whole window from now. */
@@ -89,12 +89,18 @@ final class RulingReleaser {
         for (QuestionId id : request.questions()) {
             revealAt = Math.min(revealAt, findEarliestReveal(id, request.settings(), now));
         }
-        return new HostReply.OpeningsPrepared(clockId, now, revealAt - now);
+        return new HostReply.OpeningsPrepared(environment.getClockId(), now, revealAt - now);
     }
 
     /** Returns {@link Long#MAX_VALUE} unless {@code id} was opened with the prompt and the correct choices of {@code asked}. */
     private long findEarliestReveal(QuestionId id, QuestionSettings asked, long now) {
-        QuestionSettings opened = findSettings(id);
+        Room room = state.findRoom(id.roomId());
+        if (room == null) {
+            return state.getArchive().getRooms().findRevealedQuestion(id.roomId()) == id.question()
+                    ? now
+                    : Long.MAX_VALUE;
+        }
+        QuestionSettings opened = findSettings(room, id);
         if (opened == null
                 || !opened.promptJson().equals(asked.promptJson())
                 || !Objects.equals(opened.correctChoices(), asked.correctChoices())) {
@@ -108,9 +114,8 @@ final class RulingReleaser {
                 : proposedEarliest + opened.withholding().secretMicros();
     }
 
-    private @Nullable QuestionSettings findSettings(QuestionId id) {
-        Room room = state.findRoom(id.roomId());
-        if (room == null || id.question() > room.getLastQuestion()) {
+    private @Nullable QuestionSettings findSettings(Room room, QuestionId id) {
+        if (id.question() > room.getLastQuestion()) {
             return null;
         }
         Question open = room.findOpenQuestion(id.question());
@@ -123,13 +128,19 @@ final class RulingReleaser {
 
     private void proposeRelease(String roomId, int question) {
         pipeline.proposeRecord(new LogRecord.ReleaseRuling(roomId, question), effective -> {
-            PrimaryRoom room = rooms.findRoom(roomId);
-            Room committed = state.findLiveRoom(roomId);
-            // A room with only spectators is active, but not live.
-            if (effective && room != null && (committed == null || committed.getLastRuled() == question)) {
-                room.releaseRuling(question);
+            if (effective && state.findOpenQuestion(roomId, question) == null) {
+                publishRuling(roomId, question);
             }
         });
         pipeline.requestOpeningCommit();
+    }
+
+    private void publishRuling(String roomId, int question) {
+        PrimaryRoom room = rooms.findRoom(roomId);
+        if (room != null) {
+            room.releaseRuling(question);
+        }
+        // An earlier count would have shown a read-only key that the late answer was correct.
+        state.getArchive().getLateWinners().listWinners(roomId, question).forEach(_ -> environment.observeLateWinner());
     }
 }

@@ -240,6 +240,35 @@ class WithheldRulingTest {
     }
 
     @Test
+    void preparationReportsTheLastQuestionOfADeletedRoom() {
+        playQuestion(WINDOW_MILLIS);
+        advanceTo(WINDOW_MILLIS + 5);
+        shard.submitRequest(new HostRequest.DeleteRoom(ROOM));
+        shard.advanceMillis(200);
+        shard.restartFromSnapshot();
+
+        assertThat(prepareOpening(settings).secretMicros()).isZero();
+        var next = shard.submitRequest(new HostRequest.PrepareOpenings(List.of(new QuestionId(ROOM, 2)), settings));
+        assertThat(((HostReply.OpeningsPrepared) next.join()).secretMicros()).isEqualTo(WINDOW_MILLIS * 1000);
+    }
+
+    @Test
+    void lateWinnerIsCountedAtTheRelease() {
+        ben.answersControlPings = false;
+        openQuestion(WINDOW_MILLIS);
+        answerAt(ana, 300);
+        shard.submitRequest(new HostRequest.CloseQuestion(ROOM, 1));
+        shard.advanceMillis(100);
+        sendAnswer(ben, 200);
+        advanceTo(WINDOW_MILLIS - 5);
+        assertThat(shard.getJudgedRuling(1).lateWinners()).hasSize(1);
+        assertThat(shard.lateWinnerCount).isZero();
+
+        advanceTo(WINDOW_MILLIS + 5);
+        assertThat(shard.lateWinnerCount).isOne();
+    }
+
+    @Test
     void backupLacksTheCorrectChoicesOfAnOpenQuestion() {
         shard.openQuestion(1, settings);
         shard.advanceMillis(100);

@@ -11,6 +11,7 @@ import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.protocol.host.BulkOpenResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.Problem;
+import io.fairbuzz.protocol.host.Publication;
 import io.fairbuzz.server.auth.Access;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -46,7 +47,7 @@ final class BulkOpeningRoutes {
         RequestDecoder.BulkOpening opening = RequestDecoder.decodeBulkOpening(request.body());
         Map<Integer, List<QuestionId>> questionsByShard = groupByShard(opening.questions().stream());
         FencedWrites.checkTokenScope(request, questionsByShard.size());
-        if (!opening.withholdsRulings() || !shards.getWaiter().isSupported().getAsBoolean()) {
+        if (!withholdsRulings(opening)) {
             return openInShards(
                             opening, questionsByShard, (shard, openings) -> shards.callRooms(request, shard, openings))
                     .thenApplyAsync(BulkOpeningRoutes::createResponse, workers);
@@ -76,6 +77,14 @@ final class BulkOpeningRoutes {
                             return createResponse(results);
                         },
                         workers);
+    }
+
+    /** During an upgrade, the default is that of release 0.4.0, and an explicit request gets {@code upgrade_incomplete}. */
+    private boolean withholdsRulings(RequestDecoder.BulkOpening opening) {
+        return opening.publish() == null
+                ? opening.settings().correctChoices() != null
+                        && shards.getWaiter().isSupported().getAsBoolean()
+                : opening.publish() == Publication.AFTER_WINDOW;
     }
 
     private static Map<Integer, List<QuestionId>> groupByShard(Stream<QuestionId> questions) {

@@ -8,12 +8,14 @@ import io.fairbuzz.core.model.Allowlist;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.protocol.host.HostLimits;
+import io.fairbuzz.protocol.host.Publication;
 import io.fairbuzz.protocol.host.TokenRequest;
 import io.fairbuzz.server.auth.PlayerIdentity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -48,12 +50,12 @@ final class RequestDecoder {
             @Nullable String idempotencyKey,
             String bodyHash) {}
 
-    /** {@code otherQuestions} are those that other requests open with the same body. */
+    /** {@code publish} is null by default. {@code otherQuestions} are those that other requests open with the same body. */
     record BulkOpening(
             List<QuestionId> questions,
             QuestionSettings settings,
             Map<String, Allowlist> allowlists,
-            boolean withholdsRulings,
+            @Nullable Publication publish,
             List<QuestionId> otherQuestions) {}
 
     static NewRoom decodeRoom(byte[] body, int defaultRetentionSeconds) {
@@ -130,7 +132,7 @@ final class RequestDecoder {
                 questions,
                 addAllowlist(base, question),
                 allowlists,
-                publish == null ? base.correctChoices() != null : publish.equals("after_window"),
+                publish == null ? null : Publication.valueOf(publish.toUpperCase(Locale.ROOT)),
                 otherQuestions);
     }
 

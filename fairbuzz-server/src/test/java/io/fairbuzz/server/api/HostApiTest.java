@@ -189,6 +189,9 @@ class HostApiTest {
     void refusesTheRoutesOfThisReleaseUntilEveryMemberIsUpgraded() throws Exception {
         assertProblem(server.call("POST", QUESTION_PATH + "/close", ""), 409, "upgrade_incomplete");
         assertProblem(server.call("GET", QUESTION_PATH + "/awaited", ""), 409, "upgrade_incomplete");
+        String opening =
+                "{\"rooms\":[{\"room_id\":\"r0-0123456789abcdef\",\"question\":1}],\"body\":{\"prompt\":1},\"publish\":\"after_window\"}";
+        assertThat(server.call("POST", "/v1/questions", opening).body()).contains("upgrade_incomplete");
         server.cluster.hasControlLeader = false;
         assertProblem(server.call("GET", QUESTION_PATH + "/awaited", ""), 503, "unavailable");
         assertThat(server.shardRequests).isEmpty();
