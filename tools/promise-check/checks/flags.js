@@ -51,17 +51,19 @@ function describeWin(model, winner, runnerUpMs) {
   return `${name}: reaction_us ${entry.reaction_us}, round trip ${roundTripMs} ms, runner-up ${runnerUpMs} ms, flags [${entry.flags}], winner_verified ${round.ruling.winner_verified}, connection age ${getConnectionAgeMs(winner)} ms, faults: ${actions}`;
 }
 
+const EARLY_CLOSE_REASONS = ['time_limit', 'closed_by_host', 'unconfirmed'];
+
 /** @type {Check[]} */
 export const FLAG_CHECKS = [
   {
     name: 'F1 verified_wins_are_proven',
-    subject: `verified winners had a round trip within ${VERIFIED_TOLERANCE_MS} ms of the runner-up's reaction, and no time limit`,
+    subject: `verified winners had a round trip within ${VERIFIED_TOLERANCE_MS} ms of the runner-up's reaction, and no early close`,
     run(model, expect) {
       for (const { winner, runnerUpMs } of getWins(model)) {
         const { winner_verified, close_reason } = winner.round.ruling;
         if (!winner_verified) continue;
         const isProven = getMinRoundTripMs(winner) <= runnerUpMs + VERIFIED_TOLERANCE_MS;
-        expect(isProven && close_reason !== 'time_limit', () => describeWin(model, winner, runnerUpMs));
+        expect(isProven && !EARLY_CLOSE_REASONS.includes(close_reason), () => describeWin(model, winner, runnerUpMs));
       }
     },
   },

@@ -1,7 +1,7 @@
 // Explains one player's evidence. What happened during a question follows from the evidence alone, never from the current
 // winner, whom a judgement can change. The API's enumerations are open sets.
 import { formatCount, formatDuration } from '../shared/format.js';
-import { describeFlag, TIME_LIMIT_EXPLANATION } from './result-text.js';
+import { describeFlag, describeEarlyClose } from './result-text.js';
 /** @import { PlayerAnswer, QuestionState } from '../../host-client/index.js' */
 
 /** @type {Record<string, string | undefined>} */
@@ -121,7 +121,6 @@ function describeClosing(evidence, state) {
     all_responded: 'The question closed because no player could still answer.',
     deadline: `The question closed when the server stopped waiting for ${silentPlayers}.`,
     players_away: `The question closed because the ${silentPlayers} had left or lost their connection.`,
-    time_limit: TIME_LIMIT_EXPLANATION,
     voided: 'The question was still open when it was voided.',
   };
   const limitUs = findReducedLimitUs(evidence, state);
@@ -129,7 +128,7 @@ function describeClosing(evidence, state) {
   return [
     typeof limitUs === 'number' &&
       `A fast answer cut each player’s time to answer from ${windowText} to ${formatDuration(limitUs)}.`,
-    explanations[reason],
+    explanations[reason] ?? describeEarlyClose(reason, evidence.close?.missing_count),
   ].filter((sentence) => typeof sentence === 'string');
 }
 

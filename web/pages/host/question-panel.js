@@ -9,6 +9,7 @@ import {
 } from '../shared/dom.js';
 import { formatDuration, parsePrompt } from '../shared/format.js';
 import { AnswerList } from './answer-list.js';
+import { AwaitedPlayers, closeQuestion } from './awaited-players.js';
 import { createChoiceItem } from './choice-item.js';
 import { voidQuestion } from './judgements.js';
 import { describeJudgement, describeMissingWinner, describeVerification, getQuestionText } from './result-text.js';
@@ -21,6 +22,7 @@ const COUNTDOWN_INTERVAL_MS = 100;
 export class QuestionPanel {
   #context;
   #answerList;
+  #awaitedPlayers;
   #heading = getElement('question-heading');
   #progress = getElement('question-progress');
   #counts = getElement('question-counts');
@@ -38,6 +40,7 @@ export class QuestionPanel {
   constructor(context, signal) {
     this.#context = context;
     this.#answerList = new AnswerList(context);
+    this.#awaitedPlayers = new AwaitedPlayers(context);
     const timer = setInterval(() => this.#showProgress(), COUNTDOWN_INTERVAL_MS);
     signal.addEventListener('abort', () => clearInterval(timer));
   }
@@ -54,7 +57,10 @@ export class QuestionPanel {
     updateChildren(this.#heading, state ? this.#createHeading(state) : createIntroduction());
     updateChildren(this.#verdict, state?.outcome ? createVerdict(state, state.outcome) : []);
     this.#showProgress();
-    await this.#answerList.showAnswers(state, room);
+    await Promise.all([
+      this.#answerList.showAnswers(state, room),
+      this.#awaitedPlayers.refreshList(state, this.#getRemainingMs() === 0),
+    ]);
   }
 
   scrollIntoView() {
@@ -79,6 +85,11 @@ export class QuestionPanel {
           { class: 'overline' },
           `Question ${question}${formatMode(body?.close_after?.answer_count)}${open ? ' · open' : ''}`,
         ),
+        open
+          ? createActionButton('Close now', { class: 'text-button write-control' }, () =>
+              closeQuestion(this.#context, question),
+            )
+          : '',
         outcome?.voided
           ? ''
           : createActionButton('Void question', attributes, () => voidQuestion(this.#context, question)),
@@ -93,7 +104,7 @@ export class QuestionPanel {
     if (!this.#state?.open) return;
     const { body, answer_count = 0, undecided_count = 0 } = this.#state;
     const windowMs = body?.answer_window_ms ?? 0;
-    const remainingMs = Math.max(0, this.#openedAtMs + windowMs - performance.now());
+    const remainingMs = this.#getRemainingMs();
     this.#countdown.max = windowMs;
     this.#countdown.value = Math.min(remainingMs, windowMs);
     const counts = {
@@ -102,6 +113,12 @@ export class QuestionPanel {
       'Time left': formatRemainingTime(remainingMs),
     };
     updateChildren(this.#counts, createStatistics(counts));
+    this.#awaitedPlayers.showList(this.#state.question);
+  }
+
+  /** Returns the time until the answer window ends. */
+  #getRemainingMs() {
+    return Math.max(0, this.#openedAtMs + (this.#state?.body?.answer_window_ms ?? 0) - performance.now());
   }
 }
 

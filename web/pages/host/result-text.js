@@ -1,12 +1,12 @@
 // Explains outcomes to a host who does not know the API. Its enumerations are open sets.
-import { parsePrompt } from '../shared/format.js';
+import { formatCount, parsePrompt } from '../shared/format.js';
 /** @import { Judgement, Outcome, QuestionState } from '../../host-client/index.js' */
 /** @import { Severity } from '../shared/dom.js' */
 
 export const TIE_EXPLANATION =
   'Equal times are ordered by a fixed draw from the room, question and name, never by arrival.';
 
-export const TIME_LIMIT_EXPLANATION =
+const TIME_LIMIT_EXPLANATION =
   'The question reached the longest possible wait while a player could still have answered, so answers may be missing.';
 
 /** @type {Record<string, string | undefined>} */
@@ -26,6 +26,22 @@ export function describeFlag(flag) {
   return FLAG_EXPLANATIONS[flag] ?? `The server flagged the answer as ${flag}.`;
 }
 
+/**
+ * Returns `undefined` unless answers may be missing.
+ * @param {string} closeReason
+ * @param {number} [missingCount]
+ */
+export function describeEarlyClose(closeReason, missingCount = 0) {
+  const missingPlayers = formatCount(missingCount, 'player');
+  /** @type {Record<string, string | undefined>} */
+  const explanations = {
+    time_limit: TIME_LIMIT_EXPLANATION,
+    closed_by_host: `The host closed the question with ${missingPlayers} missing, who may have been faster.`,
+    unconfirmed: `The server heard from nobody, and stopped waiting for ${missingPlayers}, who may have been faster.`,
+  };
+  return explanations[closeReason];
+}
+
 /** @param {Judgement} judgement */
 export function describeJudgement({ kind, player_id, reason }) {
   return kind === 'void' ? `Voided: ${reason}` : `${player_id} was disqualified: ${reason}`;
@@ -42,7 +58,8 @@ export function describeVerification(outcome) {
     doubts.push(['restored', 'This room predates a restore or a recovery, and may lack a void or disqualification.']);
   }
   for (const flag of outcome.winner_flags) doubts.push(['flagged', describeFlag(flag)]);
-  if (outcome.close_reason === 'time_limit') doubts.push(['incomplete', TIME_LIMIT_EXPLANATION]);
+  const earlyClose = describeEarlyClose(outcome.close_reason, outcome.missing_count);
+  if (earlyClose) doubts.push(['incomplete', earlyClose]);
   if (outcome.late_winners?.length) doubts.push(['contested', 'A late answer claims a better time.']);
   if (doubts.length > 0) {
     const explanation = `${doubts.map(([, sentence]) => sentence).join(' ')} Review it before you award a prize.`;

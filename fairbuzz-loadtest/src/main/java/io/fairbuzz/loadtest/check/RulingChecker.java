@@ -52,6 +52,12 @@ final class RulingChecker {
         if (ruling.winner() == null && question.isWinnerVerified()) {
             violations.accept(Violation.WRONGLY_VERIFIED_WINNER, "winner_verified is true, but winner is null");
         }
+        if (question.isWinnerVerified()
+                && ("closed_by_host".equals(ruling.closeReason()) || "unconfirmed".equals(ruling.closeReason()))) {
+            violations.accept(
+                    Violation.WRONGLY_VERIFIED_WINNER,
+                    "winner_verified is true, but close_reason is " + ruling.closeReason());
+        }
         if (!question.reportsWallTimeLimit()) {
             List<Contender> ranked = qualifying.stream()
                     .map(entry -> new Contender(entry.playerId(), entry.reactionUs()))

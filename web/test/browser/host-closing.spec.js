@@ -1,0 +1,28 @@
+import { expect } from '@playwright/test';
+import { checkLayout, test } from './support/fixtures.js';
+import { CAPITAL_QUESTION } from './support/questions.js';
+import { joinScriptedPlayers } from './support/scripted-players.js';
+
+test('the host sees for whom a question waits, and closes it', async ({ context, host, room, joinPlayer }) => {
+  const ada = await joinPlayer('Ada');
+  await host.openRoom(room.getHostUrl());
+  await joinScriptedPlayers(context, room, [{ playerId: '<b>Bo</b>' }]);
+  await room.openQuestion({ ...CAPITAL_QUESTION, answer_window_ms: 60_000 });
+  await ada.tapButton('Canberra');
+
+  await expect(host.page.locator('#awaited-players')).toContainText('No answer yet from  <b>Bo</b>.');
+  await checkLayout(host.page, 'host-awaited-players');
+  await host.clickButton('Close now');
+  await host.clickButton('Close question');
+
+  await expect(host.verdict).toContainText(/Ada won.*incomplete.*The host closed the question.*1 player/s);
+  await expect(host.page.locator('#awaited-players')).toBeHidden();
+  await expect(host.page.getByRole('button', { name: 'Close now' })).toHaveCount(0);
+  await expect(ada.outcome).toContainText('You won!');
+  expect(await room.callApi('GET', 'questions/1/ruling')).toMatchObject({
+    close_reason: 'closed_by_host',
+    missing_count: 1,
+    winner: 'Ada',
+    winner_verified: false,
+  });
+});
