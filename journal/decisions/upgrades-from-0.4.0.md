@@ -26,6 +26,10 @@ early has format 4 at once, and can go back only to 0.4.0, which is the step tha
 Forgetting one would let an old release restore a wrong result. A page now states the cluster's protocol version. The cost is that 0.4.0
 also refuses a new backup that it could have read.
 
+**Directories.** A node raises its directory's format when its cluster map says 5, but a shard's log can reach it first. So each record of
+version 5 follows a one-byte prefix, at which 0.4.0 halts. Without it, 0.4.0 would decode a ruling's new field as its next ones.
+A snapshot that arrives before the map has no such mark. Going back at that moment is already excluded, because the upgrade has ended.
+
 **One descriptor.** Six classes each listed the request types to decide their routing, connection, cost, fencing or use after a restore, most
 with a default branch. A new request could silently be unfenced. `RequestDescriptor.of` is one switch without a default. A method on each
 record was the alternative, but it spreads the table over 500 lines. The classes that carry a request out still match on its type.

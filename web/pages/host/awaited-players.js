@@ -40,7 +40,7 @@ export class AwaitedPlayers {
     const otherCount = list.awaited_count - names.length;
     const remainingMs = (list.remaining_ms ?? Infinity) + this.#readAtMs - performance.now();
     const parts = [
-      'No answer yet from  ',
+      'No answer yet from ',
       ...names.flatMap((name, index) => (index === 0 ? [name] : [', ', name])),
       otherCount > 0 ? ` and ${otherCount} more.` : '.',
       remainingMs === Infinity ? '' : ` The wait ends in about ${Math.max(1, Math.ceil(remainingMs / 1000))} s.`,

@@ -85,14 +85,18 @@ export class QuestionPanel {
           { class: 'overline' },
           `Question ${question}${formatMode(body?.close_after?.answer_count)}${open ? ' · open' : ''}`,
         ),
-        open
-          ? createActionButton('Close now', { class: 'text-button write-control' }, () =>
-              closeQuestion(this.#context, question),
-            )
-          : '',
-        outcome?.voided
-          ? ''
-          : createActionButton('Void question', attributes, () => voidQuestion(this.#context, question)),
+        createElement(
+          'div',
+          { class: 'buttons' },
+          open
+            ? createActionButton('Close now', { class: 'text-button write-control' }, () =>
+                closeQuestion(this.#context, question),
+              )
+            : '',
+          outcome?.voided
+            ? ''
+            : createActionButton('Void question', attributes, () => voidQuestion(this.#context, question)),
+        ),
       ),
       createElement('h2', { dir: 'auto' }, getQuestionText(state)),
       createElement('ul', { class: 'buttons choices' }, ...choices),

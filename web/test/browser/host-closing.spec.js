@@ -10,7 +10,9 @@ test('the host sees for whom a question waits, and closes it', async ({ context,
   await room.openQuestion({ ...CAPITAL_QUESTION, answer_window_ms: 60_000 });
   await ada.tapButton('Canberra');
 
-  await expect(host.page.locator('#awaited-players')).toContainText('No answer yet from  <b>Bo</b>.');
+  await expect(host.page.locator('#awaited-players')).toHaveText(
+    /^No answer yet from <b>Bo<\/b>\. The wait ends in about \d+ s\.$/,
+  );
   await checkLayout(host.page, 'host-awaited-players');
   await host.clickButton('Close now');
   await host.clickButton('Close question');

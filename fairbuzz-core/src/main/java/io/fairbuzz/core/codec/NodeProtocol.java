@@ -2,9 +2,6 @@ package io.fairbuzz.core.codec;
 
 /** The versions of all that one node reads from another: messages, log records and snapshots. */
 public final class NodeProtocol {
-    /** Of release 0.3.0. */
-    public static final int VERSION_3 = 3;
-
     /** Of release 0.4.0. Every member reads it, because a rolling upgrade starts from that release. */
     public static final int VERSION_4 = 4;
 

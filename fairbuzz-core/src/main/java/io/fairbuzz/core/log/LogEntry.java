@@ -2,6 +2,7 @@ package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.NodeProtocol;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,14 @@ public record LogEntry(long term, List<LogRecord> records) {
     /** Starts an entry; the caller appends the records. */
     public static BinaryWriter startEntry(long term) {
         return new BinaryWriter().writeByte(FORMAT_VERSION).writeNumber(term);
+    }
+
+    /** Precedes a record of protocol version 5 with a tag at which release 0.4.0 halts. It could misread a new field of a known record. */
+    public static void appendRecord(BinaryWriter entry, LogRecord record) {
+        if (record.getProtocolVersion() >= NodeProtocol.VERSION_5) {
+            entry.writeByte(LogRecord.VERSION_5_PREFIX);
+        }
+        entry.writeValue(record);
     }
 
     public static LogEntry decode(byte[] bytes) {

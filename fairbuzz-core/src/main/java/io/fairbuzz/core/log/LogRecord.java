@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * One decision in a shard's log. Tags and field order are part of the stored format.
  */
 public sealed interface LogRecord extends Encodable {
+    /** A tag that only precedes another record. */
+    int VERSION_5_PREFIX = 212;
+
     /** Returns the protocol version that a replica needs for this record. A record of a later version must override it. */
     default int getProtocolVersion() {
         return NodeProtocol.VERSION_4;
@@ -508,6 +511,7 @@ public sealed interface LogRecord extends Encodable {
             case 111 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean(), reader.readLong());
             case 150 -> new ReleaseRuling(reader.readString(), reader.readInt());
             case 151 -> new ContinuePlayerErasure(reader.readString(), reader.readString(), true, true);
+            case VERSION_5_PREFIX -> read(reader);
             default -> throw reader.createTagError(LogRecord.class);
         };
     }
