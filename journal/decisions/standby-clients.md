@@ -31,7 +31,7 @@ A killed node resets its connections, so it does not cause that delay.
 | Where the role lives | A flag on the pool's connections; a separate `Standby` that hands its connection to the pool | Separate. Every rule of the pool would have needed an exception for the flag |
 | When a promoted connection is healthy | At once; at its next frame; at a new `welcome` | The welcome. Both connections often fail together, and trusting the standby would delay the first dial by 2 s. A hedge's ping may have been in flight, and states an interval of 20 s |
 | Whether to dial beside a promotion | Always; never; on slow links | On slow links, where the reconnect allowance has no slack. A fast link waits 1 s, so a killed node causes no burst of handshakes |
-| When to dial the next standby | At once; after the question; within 2 to 10 s | 2 to 10 s. A lost node of three takes a connection from two thirds of the players, and a ruling would start all their dials together |
+| When to dial the next standby | At once; after the question; within 2 to 10 s | 2 to 10 s. A lost node of three takes a connection from two thirds of the players, and a ruling would start all their dials together. After a handoff from which the main connection recovers it is 0.2 to 1 s, because a player who vanishes without a standby gets the long timeout |
 | A standby closed with 4001 | End the session; retry | Retry. A token may expire between the two joins, and a ban also closes the main connection |
 | Private node URLs behind a load balancer | Probe each; compare origins | Compare origins, which costs no request. Dialing the balancer at once in all cases would be wrong where the nodes share its address, because a browser queues handshakes behind a hung one |
 

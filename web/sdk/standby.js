@@ -122,13 +122,14 @@ export class Standby {
 
   /** @param {Connection} main */
   #adoptMain(main) {
-    const isPlanned = this.#main?.isMoving ?? true;
+    const hasRecovered = main === this.#main && !this.#mainWelcome;
+    const isAfterLoss = this.#main && !this.#main.isMoving && !hasRecovered;
     const offeredUrls = main.welcome?.standby_endpoints ?? [];
     this.#main = main;
     this.#mainWelcome = main.welcome;
     this.#urls = main.node && offeredUrls.length > 0 ? this.#endpoints.listStandbyUrls(offeredUrls, main) : [];
     this.#backoffMs = INITIAL_BACKOFF_MS;
-    this.#scheduleDial(isPlanned ? INITIAL_DELAY_MS : DELAY_AFTER_LOSS_MS);
+    this.#scheduleDial(isAfterLoss ? DELAY_AFTER_LOSS_MS : INITIAL_DELAY_MS);
   }
 
   /**

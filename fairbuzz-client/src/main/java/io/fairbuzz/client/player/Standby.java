@@ -187,7 +187,8 @@ final class Standby implements SessionConnection.Owner {
     }
 
     private void adoptMain(SessionConnection newMain, long nowMicros) {
-        boolean isPlanned = main == null || main.isMoving;
+        boolean hasRecovered = newMain == main && mainWelcome == null;
+        boolean isAfterLoss = main != null && !main.isMoving && !hasRecovered;
         ServerMessage.Welcome welcome = Objects.requireNonNull(newMain.welcome);
         main = newMain;
         mainWelcome = welcome;
@@ -196,7 +197,7 @@ final class Standby implements SessionConnection.Owner {
             setUrls(newMain, welcome.standbyEndpoints());
         }
         backoffMicros = INITIAL_BACKOFF_MICROS;
-        scheduleDial(isPlanned ? INITIAL_DELAY_MICROS : DELAY_AFTER_LOSS_MICROS, nowMicros);
+        scheduleDial(isAfterLoss ? DELAY_AFTER_LOSS_MICROS : INITIAL_DELAY_MICROS, nowMicros);
     }
 
     private void setUrls(SessionConnection currentMain, List<String> offeredUrls) {
