@@ -23,6 +23,8 @@ enum Check {
     P6_STEADY_LINK_IS_NOT_FLAGGED,
     P6_CUTOFF_ECHO_IS_FLAGGED,
     P7_PAUSE_CHANGES_NO_ESTIMATE,
+    /** A {@link WaitScenario} has its winner, within its bounds. */
+    WAIT_FOLLOWS_THE_TABLE,
     LIVENESS,
     NO_EXCEPTION;
 

@@ -31,7 +31,7 @@ class MutationTest {
                 "stepTimer.scheduleNoLaterThan(driver.runStep(now));",
                 """
     $0 if (driver.getProposedRanking() != null) {
-        closedQuestions.publishRuling(driver.getProposedRanking(), roster.listMembers()).runStep(Integer.MAX_VALUE);
+        publisher.publishRuling(driver.getProposedRanking(), roster.listMembers()).runStep(Integer.MAX_VALUE);
     }""",
                 "P1_RULING_IS_COMMITTED_BEFORE_SHOWN"),
         ACCEPT_CONFLICTING_RETRY(
@@ -100,8 +100,8 @@ class MutationTest {
                 "wrong_late_winner"),
         ALWAYS_VERIFY(
                 "timing/DelayFlags.java",
-                "return roundTripMicros !=",
-                "return true || roundTripMicros !=",
+                "return !judged.mayFollowReveal()",
+                "return true || !judged.mayFollowReveal()",
                 "wrongly_verified_winner");
 
         final String file;
@@ -120,6 +120,98 @@ class MutationTest {
         }
     }
 
+    /** Each rule of the waiting policy, and the scenario that fails without it. */
+    enum WaitMutation {
+        NEVER_TIME_OUT_A_PROBE(
+                "gateway/LivenessReporter.java",
+                "remainingMicros > 0 ? Liveness.SILENT : timeout",
+                "Liveness.SILENT",
+                WaitScenario.VANISH),
+        HALVE_THE_PROBE_TIMEOUT(
+                "timing/Timeouts.java",
+                "Math.min(2 * settings.minAllowanceMicros()",
+                "Math.min(settings.minAllowanceMicros()",
+                WaitScenario.HANDOFF),
+        COUNT_PROBES_FROM_BEFORE_THE_OPENING(
+                "gateway/LivenessReporter.java",
+                "probedAt = now;",
+                "probedAt = Math.min(probedAt, now);",
+                WaitScenario.OUTAGE_ACROSS_THE_OPENING),
+        NEVER_PROMPT_A_STANDBY(
+                "primary/Hedger.java",
+                "subscribeStandby.accept(player, attachment);",
+                "",
+                WaitScenario.STALLED_MAIN_CONNECTION),
+        TIME_OUT_WITHOUT_A_STANDBY(
+                "wait/WaitPolicy.java", "|| wait.hasStandby()", "|| true", WaitScenario.STALLED_ONLY_CONNECTION),
+        TRUST_AN_ABANDONED_STANDBY(
+                "gateway/LivenessReporter.java", "superseded = true;", "", WaitScenario.ABANDONED_STANDBY),
+        SKIP_THE_SILENCE_ALARM(
+                "timing/SilenceMonitor.java",
+                "partialSince = Math.min(partialSince, probedAt);",
+                "",
+                WaitScenario.TWO_STALLED_PLAYERS),
+        RULE_BEFORE_THE_CUTOFF(
+                "primary/RoundWait.java",
+                "wasAwaited && isAwaitedUntilCutoff(player)",
+                "false",
+                WaitScenario.OUTAGE_INSIDE_THE_WINDOW),
+        AWAIT_A_CLOSED_PAGE_AS_IF_LOST(
+                "wait/WaitPolicy.java", "case UNLOAD ->", "$0 true ? reconnectMicros :", WaitScenario.CLOSED_PAGE),
+        IGNORE_THE_ROUND_TRIPS_OF_A_RELOAD(
+                "wait/WaitPolicy.java",
+                "RELOAD_ROUND_TRIP_COUNT = 15",
+                "RELOAD_ROUND_TRIP_COUNT = 0",
+                WaitScenario.RELOAD_ON_A_SLOW_LINK),
+        IGNORE_THE_SECOND_RESET(
+                "wait/WaitPolicy.java", "return wait.sessionHadStandby", "return false", WaitScenario.CRASH),
+        IGNORE_THE_STANDBY_AFTER_A_NODE_FAULT(
+                "wait/WaitPolicy.java",
+                "if (!closed && isUnreachable(wait, 0))",
+                "if (false)",
+                WaitScenario.VANISH_WITH_NODE),
+        SKIP_THE_MASS_RESET("wait/ShardMonitor.java", "member.massReset = true;", "", WaitScenario.MASS_RESET),
+        IGNORE_FURTHER_ALARMS(
+                "wait/WaitPolicy.java",
+                "Math.max(monitor.alarmAt, monitor.findBlockedTime(wait))",
+                "monitor.findBlockedTime(wait)",
+                WaitScenario.REPEATED_RESETS),
+        IGNORE_BLOCKED_JOINS("wait/ShardMonitor.java", "joinsBlockedAt = now;", "", WaitScenario.BLOCKED_JOINS),
+        ONLY_PRESUME_AN_OUTAGE(
+                "wait/ShardMonitor.java",
+                "boolean outage = unheard",
+                "boolean outage = false",
+                WaitScenario.LONG_OUTAGE),
+        IGNORE_AN_OUTAGE_DURING_A_RELOAD(
+                "wait/WaitPolicy.java",
+                "|| monitor.lastClientSilentAt >= wait.startedAt",
+                "",
+                WaitScenario.RELOAD_INTO_AN_OUTAGE),
+        SKIP_THE_CONFIRMATION(
+                "wait/PathConfirmation.java",
+                "remainingMicros + clock.getElapsedMicros(confirmedAt, now) <= 0",
+                "remainingMicros <= 0",
+                WaitScenario.OUTAGE_AT_THE_END_OF_A_TIMEOUT),
+        PRESUME_A_FAULT_WITHOUT_LIMIT(
+                "wait/WaitPolicy.java",
+                "Math.min(presumedMicros, limitMicros)",
+                "presumedMicros",
+                WaitScenario.LAST_CLIENT),
+        SKIP_THE_BUDGET("primary/RoundWait.java", "if (!budgetEnded) {", "if (true) {", WaitScenario.RECONNECT_LOOP);
+
+        final String file;
+        final String original;
+        final String replacement;
+        final WaitScenario scenario;
+
+        WaitMutation(String file, String original, String replacement, WaitScenario scenario) {
+            this.file = file;
+            this.original = original;
+            this.replacement = replacement;
+            this.scenario = scenario;
+        }
+    }
+
     private record Seeds(String methodName, int count) {}
 
     @TempDir
@@ -128,7 +220,7 @@ class MutationTest {
     @ParameterizedTest
     @EnumSource
     void mutationViolatesItsPromise(Mutation mutation) throws IOException, ReflectiveOperationException {
-        compileMutation(mutation);
+        compileMutation(mutation.file, mutation.original, mutation.replacement);
         Pattern expectedViolation = Pattern.compile(mutation.expectedViolationPattern);
         Seeds seeds = switch (mutation) {
             // Few random faults outlast the reconnect budget, or delay a prompt by more than a winner's margin.
@@ -155,13 +247,32 @@ class MutationTest {
         }
     }
 
-    private void compileMutation(Mutation mutation) throws IOException {
-        Path sourceFile = CORE_DIRECTORY.resolve(mutation.file);
+    @ParameterizedTest
+    @EnumSource
+    void waitMutationFailsItsScenario(WaitMutation mutation) throws IOException, ReflectiveOperationException {
+        compileMutation(mutation.file, mutation.original, mutation.replacement);
+        List<String> results = new ArrayList<>();
+        try (URLClassLoader loader = createClassLoader()) {
+            Method runScenario = loader.loadClass(WaitSimulation.class.getName())
+                    .getDeclaredMethod("runScenario", String.class, long.class, boolean.class);
+            runScenario.setAccessible(true);
+            for (long seed = 0; seed < SimulationTest.WAIT_SEED_COUNT; seed++) {
+                results.add(runScenario
+                        .invoke(null, mutation.scenario.name(), seed, false)
+                        .toString());
+            }
+        }
+
+        assertThat(results).anyMatch(result -> result.contains(Check.WAIT_FOLLOWS_THE_TABLE.name()));
+    }
+
+    private void compileMutation(String file, String original, String replacement) throws IOException {
+        Path sourceFile = CORE_DIRECTORY.resolve(file);
         String source = Files.readString(sourceFile);
-        assertThat(source).containsOnlyOnce(mutation.original);
+        assertThat(source).containsOnlyOnce(original);
         Path mutatedFile = Files.writeString(
                 classDirectory.resolve(sourceFile.getFileName()),
-                source.replace(mutation.original, mutation.replacement.replace("$0", mutation.original)));
+                source.replace(original, replacement.replace("$0", original)));
         int exitCode = ToolProvider.getSystemJavaCompiler()
                 .run(
                         null,

@@ -35,9 +35,9 @@ final class PlayerLink {
     private final Simulator simulator;
     private final List<Interruption> stalls = new ArrayList<>();
 
-    PlayerLink(Simulator simulator) {
+    PlayerLink(Simulator simulator, Kind kind) {
         this.simulator = simulator;
-        this.kind = simulator.drawElement(List.of(Kind.values()));
+        this.kind = kind;
     }
 
     /** Delivers nothing until {@code endAt}. Returns the whole stall, which may continue an earlier one. */

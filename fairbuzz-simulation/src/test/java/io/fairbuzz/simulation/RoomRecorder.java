@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 final class RoomRecorder {
     static final HostRequest FEED_REQUEST = new HostRequest.GetFeed(0, Integer.MAX_VALUE, 0);
 
-    private static final List<RoomSettings> SETTINGS = List.of(
+    /** The first are the defaults. */
+    static final List<RoomSettings> SETTINGS = List.of(
             new RoomSettings(1_000_000, 3_000_000),
             new RoomSettings(1_200_000, 3_000_000),
             new RoomSettings(1_000_000, 2_500_000),
@@ -40,14 +41,14 @@ final class RoomRecorder {
     private final List<String> fallbackEndpoints;
     private List<RulingSummary> longestFeed = List.of();
 
-    RoomRecorder(Cluster cluster, List<Fault> faults) {
+    RoomRecorder(Cluster cluster, List<Fault> faults, RoomSettings settings) {
         this.cluster = cluster;
         this.faults = faults;
         standbyShare = cluster.simulator.drawElement(List.of(0.0, 0.5, 1.0, 1.0));
         Simulator simulator = cluster.simulator;
         shard = simulator.random.nextInt(cluster.membersByShard.size());
         id = RoomIds.createRoomId(shard, simulator.random);
-        settings = simulator.drawElement(SETTINGS);
+        this.settings = settings;
         history.roomId = id;
         history.maxLinkDelayUs = settings.maxLinkDelayMicros();
         fallbackEndpoints = simulator.drawPermutation(cluster.getMemberIds(shard));

@@ -104,7 +104,7 @@ final class SimulatedHost {
     }
 
     /** Retries until a replica gives a definite reply. */
-    private void sendRequest(HostRequest request, Consumer<HostReply> onReply) {
+    void sendRequest(HostRequest request, Consumer<HostReply> onReply) {
         sendAttempt(request, reply -> {
             if (reply.equals(ShardDriver.UNAVAILABLE)) {
                 simulator.scheduleAfter(simulator.drawMicros(1, 50), () -> sendRequest(request, onReply));

@@ -60,10 +60,14 @@ final class Simulation {
     }
 
     private static Result runSimulation(long seed, boolean tracing, Consumer<FaultInjector> script) {
+        return captureResult(seed, tracing, simulator -> new Simulation(simulator, script).runPhases());
+    }
+
+    static Result captureResult(long seed, boolean tracing, Consumer<Simulator> run) {
         Simulator simulator = new Simulator(seed, tracing);
         Check.Violation violation = null;
         try {
-            new Simulation(simulator, script).runPhases();
+            run.accept(simulator);
         } catch (RuntimeException exception) {
             simulator.traceEvent(() -> exception + " at " + Arrays.toString(exception.getStackTrace()));
             violation = exception instanceof Check.Violation failed
@@ -74,12 +78,12 @@ final class Simulation {
     }
 
     private void addRoom() {
-        RoomRecorder room = new RoomRecorder(cluster, injector.faults);
+        RoomRecorder room = new RoomRecorder(cluster, injector.faults, simulator.drawElement(RoomRecorder.SETTINGS));
         List<Node> gateways =
                 simulator.drawBoolean(0.5) ? cluster.nodes : List.of(simulator.drawElement(cluster.nodes));
         List<SimulatedPlayer> players = new ArrayList<>();
         for (int remaining = simulator.random.nextInt(1, 15); remaining > 0; remaining--) {
-            PlayerRecorder player = new PlayerRecorder(room, "p" + rooms.size() + (char) ('a' + players.size()));
+            PlayerRecorder player = PlayerRecorder.drawPlayer(room, "p" + rooms.size() + (char) ('a' + players.size()));
             room.players.add(player);
             players.add(new SimulatedPlayer(player, simulator.drawElement(gateways), FAULT_PHASE_MICROS));
         }

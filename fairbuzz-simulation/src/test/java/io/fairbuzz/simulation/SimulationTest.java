@@ -12,11 +12,14 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
     static final int DEFAULT_SEED_COUNT = 200;
     static final int CLIENT_OUTAGE_SEED_COUNT = 5;
     static final int PROMPT_DELAY_SEED_COUNT = 10;
+    static final int WAIT_SEED_COUNT = Integer.getInteger("simulation.waitCount", 20);
 
     private static final long FIRST_SEED = Long.getLong("simulation.seed", 0);
     private static final long SEED_COUNT = Long.getLong("simulation.count", DEFAULT_SEED_COUNT);
@@ -49,6 +52,16 @@ class SimulationTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void waitFollowsTheTable(WaitScenario scenario) {
+        for (long seed = 0; seed < WAIT_SEED_COUNT; seed++) {
+            assertThat(WaitSimulation.runScenario(scenario.name(), seed, false).violation())
+                    .as("seed %d", seed)
+                    .isNull();
+        }
+    }
+
     @Test
     void seedDeterminesTheTrace() {
         Set<List<String>> traces = new HashSet<>();
@@ -78,6 +91,8 @@ class SimulationTest {
                         Stream.of(
                                 "answer.undisturbed_despite_fault",
                                 "player.hedged",
+                                "player.promoted",
+                                "player.standby_prompted",
                                 "raft.disk_rolled_back",
                                 "raft.snapshot_installed"),
                         Stream.of(

@@ -1,0 +1,180 @@
+package io.fairbuzz.simulation;
+
+import io.fairbuzz.client.player.Connection;
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.loadtest.history.Interruption;
+import io.fairbuzz.protocol.player.ClientMessage;
+import io.fairbuzz.protocol.player.ServerMessage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Plays one question of a {@link WaitScenario} with honest players and the default settings. The seed determines the cluster
+ * and all timing. Player 0 is the fastest, and players 0 to 3 are the only ones whose main connections share its node.
+ */
+final class WaitSimulation {
+    static final int NEIGHBORHOOD_SIZE = 4;
+
+    private static final long MAX_QUESTION_MICROS = 70_000_000;
+    private static final long POLL_INTERVAL_MICROS = 50_000;
+
+    final List<SimulatedPlayer> players = new ArrayList<>();
+
+    private final Simulator simulator;
+    private final Cluster cluster;
+    private final RoomRecorder room;
+    private final SimulatedHost host;
+    private final WaitScenario scenario;
+    private final Node homeNode;
+    /** Varies against the phase of the pings. */
+    private final long openingAt;
+
+    private HostReply.RulingPage ruling;
+    private long openedAt;
+    private long ruledAt;
+
+    private WaitSimulation(Simulator simulator, WaitScenario scenario) {
+        this.simulator = simulator;
+        this.scenario = scenario;
+        openingAt = simulator.drawMicros(12_000, 14_000);
+        cluster = new Cluster(simulator);
+        room = new RoomRecorder(cluster, new ArrayList<>(), RoomRecorder.SETTINGS.getFirst());
+        host = new SimulatedHost(room, () -> true);
+        List<Node> nodes = simulator.drawPermutation(cluster.nodes);
+        homeNode = nodes.getFirst();
+        for (int index = 0; index < scenario.setup.playerCount(); index++) {
+            PlayerRecorder player = new PlayerRecorder(
+                    room,
+                    "p" + index,
+                    index == 0 ? scenario.setup.linkKind() : PlayerLink.Kind.FIBER,
+                    Cheat.NONE,
+                    scenario.setup.usesStandby());
+            player.fixedIntent = new Intent(Intent.Behavior.ANSWER, index == 0 ? 150_000 : 300_000, "a");
+            room.players.add(player);
+            Node node = index < NEIGHBORHOOD_SIZE ? homeNode : simulator.drawElement(nodes.subList(1, nodes.size()));
+            players.add(new SimulatedPlayer(player, node, 0));
+        }
+    }
+
+    static Simulation.Result runScenario(String scenarioName, long seed, boolean tracing) {
+        return Simulation.captureResult(
+                seed, tracing, simulator -> new WaitSimulation(simulator, WaitScenario.valueOf(scenarioName)).run());
+    }
+
+    /** {@code offsetMillis} counts from the opening. */
+    void scheduleAt(long offsetMillis, Runnable action) {
+        simulator.scheduleAt(openingAt + offsetMillis * 1000, action);
+    }
+
+    void vanish(int index) {
+        players.get(index).stopSession(Interruption.Cause.ABSENCE);
+    }
+
+    void closePage(int index) {
+        players.get(index).unloadPage(true);
+        vanish(index);
+    }
+
+    void stallLink(long durationMillis) {
+        players.getFirst().recorder.link.stallUntil(computeTimeAfter(durationMillis));
+    }
+
+    void stallConnections(int index, boolean includesStandby, long durationMillis) {
+        listOpenSockets(index).stream()
+                .filter(socket -> includesStandby || !socket.standby)
+                .forEach(socket ->
+                        socket.stall.extendStall(ProxyStall.Direction.BOTH, computeTimeAfter(durationMillis)));
+    }
+
+    /** Resets the connections of the first {@code playerCount} players. */
+    void resetConnections(int playerCount) {
+        for (int index = 0; index < playerCount; index++) {
+            listOpenSockets(index).forEach(socket -> socket.reset(Connection.ABNORMAL_CLOSURE));
+        }
+    }
+
+    /** Holds the new connections of the first {@code playerCount} players. */
+    void holdJoins(int playerCount, long durationMillis) {
+        players.subList(0, playerCount)
+                .forEach(player -> player.recorder.joinsHeldUntil = computeTimeAfter(durationMillis));
+    }
+
+    void blockAllClients(long durationMillis) {
+        cluster.nodes.forEach(node -> node.clientsBlockedUntil = computeTimeAfter(durationMillis));
+    }
+
+    void killHomeNode() {
+        homeNode.process.kill();
+    }
+
+    /** Joins as player 0, and resets that connection at its welcome. */
+    void joinAndReset() {
+        ClientSocket[] socket = new ClientSocket[1];
+        socket[0] = new ClientSocket(players.getFirst().recorder, homeNode, false, new Connection.Listener() {
+            @Override
+            public void onOpen() {
+                socket[0].sendMessage(new ClientMessage.Join("p0", "session-1"));
+            }
+
+            @Override
+            public void onMessage(ServerMessage message) {
+                socket[0].reset(Connection.ABNORMAL_CLOSURE);
+            }
+
+            @Override
+            public void onClose(int closeCode) {}
+        });
+    }
+
+    private void run() {
+        host.sendRequest(
+                new HostRequest.CreateRoom(room.id, room.settings),
+                _ -> players.forEach(SimulatedPlayer::startSession));
+        scenario.script.accept(this);
+        scheduleAt(0, () -> {
+            var settings =
+                    new QuestionSettings("{}", scenario.setup.windowMillis() * 1000L, 0, null, null, List.of(), "00");
+            QuestionRecorder question = room.addQuestion(settings);
+            host.sendRequest(new HostRequest.OpenQuestion(room.id, 1, settings), _ -> {
+                openedAt = simulator.getTime();
+                pollRuling(question);
+            });
+        });
+        while (ruling == null && simulator.getTime() < openingAt + MAX_QUESTION_MICROS) {
+            simulator.runUntil(simulator.getTime() + POLL_INTERVAL_MICROS);
+        }
+        Check.LIVENESS.require(ruling != null, () -> scenario + " has no ruling");
+        String winner = ruling.summary().winner();
+        long waitMillis = (ruledAt - openedAt) / 1000;
+        WaitScenario.Expectation expected = scenario.expectation;
+        Check.WAIT_FOLLOWS_THE_TABLE.require(
+                winner != null
+                        && (!expected.fastestWins() || winner.equals("p0"))
+                        && waitMillis >= expected.minMillis()
+                        && waitMillis <= expected.maxMillis(),
+                () -> scenario + " has winner=" + winner + " and waitMillis=" + waitMillis + ", expected " + expected);
+    }
+
+    private void pollRuling(QuestionRecorder question) {
+        host.sendRequest(question.createRulingRequest(), reply -> {
+            if (reply instanceof HostReply.RulingPage page) {
+                ruling = page;
+                ruledAt = question.record.ruledAt;
+            } else {
+                simulator.scheduleAfter(POLL_INTERVAL_MICROS, () -> pollRuling(question));
+            }
+        });
+    }
+
+    private List<ClientSocket> listOpenSockets(int index) {
+        return players.get(index).recorder.sockets.stream()
+                .filter(ClientSocket::isOpen)
+                .toList();
+    }
+
+    private long computeTimeAfter(long durationMillis) {
+        return simulator.getTime() + durationMillis * 1000;
+    }
+}
