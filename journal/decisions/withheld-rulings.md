@@ -32,7 +32,7 @@ Each room counts from its own opening. No room waits for another.
 | An answer's flag, which depends on the next correct answer | Cleared for a read-only key |
 | The choices of other players in an open question | Null for a read-only key |
 | A backup: an open question's body, and its hash, against which four choices can be tested | Omitted from every backup |
-| A backup: withheld rulings | A read-only key gets the checkpoint's ID after their release |
+| A backup: withheld rulings | A read-only key gets 503 for a page with such data, and `backup` repeats the read |
 
 Releasing at the next opening or at the close was rejected. A backend that closes each room when its ruling arrives would leak the final
 question, which has the prize. Refusing those writes with 409 would break every program that opens a question after the last one's ruling.
@@ -63,10 +63,11 @@ Each node also remembers the rooms that it failed to open, which covers the retr
 
 ## Missed at first
 
-A model tester who had not written the code found three gaps on real processes:
+A model tester who had not written the code found four gaps on real processes:
 
 - A retry named a room that had revealed and was then deleted, and so learned nothing from it. The tombstone now keeps the number of a last question that was withheld.
 - The metric of late winners rose only for a correct answer, and a read-only key can scrape it. It now counts at the release.
+- A read-only backup waited while it created its checkpoint. Each retry took a newer one, so it never ended beside overlapping shows. Now the pages of one checkpoint wait.
 - An explicit `after_window` was ignored during an upgrade. It is now refused.
 
 ## Measured

@@ -38,9 +38,7 @@ final class BackupExporter {
             try {
                 return writeFile(file, status);
             } catch (IOException exception) {
-                if (attempt == MAX_ATTEMPT_COUNT
-                        || !(exception.getCause() instanceof HostApiException refusal
-                                && refusal.getProblem().code().equals("checkpoint_lost"))) {
+                if (attempt == MAX_ATTEMPT_COUNT || !hasCode(exception, "checkpoint_lost")) {
                     throw exception;
                 }
                 System.err.println("fairbuzz: restarting the backup: " + exception.getMessage());
@@ -93,7 +91,7 @@ final class BackupExporter {
     private int saveShard(int shard, long checkpointId, ZipOutputStream zip) throws IOException {
         byte[] afterKey = new byte[0];
         for (int page = 0; ; page++) {
-            byte[] bytes = client.exportPage(shard, checkpointId, afterKey);
+            byte[] bytes = exportPage(shard, checkpointId, afterKey);
             List<StoredValue> values = BackupPage.decode(bytes).values();
             if (values.isEmpty()) {
                 return page;
@@ -102,5 +100,24 @@ final class BackupExporter {
             zip.write(bytes);
             afterKey = values.getLast().key();
         }
+    }
+
+    /** The client's retries end sooner than an answer window can. */
+    private byte[] exportPage(int shard, long checkpointId, byte[] afterKey) throws IOException {
+        while (true) {
+            try {
+                return client.exportPage(shard, checkpointId, afterKey);
+            } catch (IOException exception) {
+                if (!hasCode(exception, "ruling_withheld")) {
+                    throw exception;
+                }
+                System.err.println("fairbuzz: waiting for the withheld rulings of shard=" + shard);
+            }
+        }
+    }
+
+    private static boolean hasCode(IOException exception, String code) {
+        return exception.getCause() instanceof HostApiException refusal
+                && refusal.getProblem().code().equals(code);
     }
 }

@@ -76,7 +76,7 @@ class WithheldRulingIT extends QuizFixture {
                 reader.readFeedEvents(getPartition(), cursor, 20_000, 10)
                         .thenAccept(page ->
                                 assertThat(page.events()).map(FeedEvent::type).containsExactly("judgement")),
-                reader.sendWithRetry("POST", getShardPath() + "/checkpoints", null),
+                reader.sendWithRetry("GET", createBackupTarget(), null).thenApply(HostResponse::requireSuccess),
                 host.openQuestion(roomId, 2, QUESTION));
         List<CompletableFuture<Duration>> durations = calls.stream()
                 .map(call -> call.thenApply(_ -> measureElapsed(startNanos)))
@@ -191,11 +191,11 @@ class WithheldRulingIT extends QuizFixture {
         for (String target : listReadTargets()) {
             assertThat(readText(target)).as(target).doesNotContain(secret);
         }
-        long checkpointId = reader.sendWithRetry("POST", getShardPath() + "/checkpoints", null)
-                .get()
-                .decodeBody(BackupCheckpoint.class)
-                .checkpointId();
-        assertThat(readText(getShardPath() + "/backup?checkpoint_id=" + checkpointId))
+        assertThat(new String(
+                        reader.sendWithRetry("GET", createBackupTarget(), null)
+                                .get()
+                                .body(),
+                        ISO_8859_1))
                 .contains(roomId)
                 .doesNotContain(secret);
         assertThat(reader.getQuestion(roomId, 1).get().answerCount()).isOne();
@@ -233,8 +233,13 @@ class WithheldRulingIT extends QuizFixture {
                 .toList();
     }
 
-    private String getShardPath() {
-        return "/v1/cluster/shards/" + getPartition();
+    private String createBackupTarget() throws Exception {
+        String path = "/v1/cluster/shards/" + getPartition();
+        return path + "/backup?checkpoint_id="
+                + reader.sendWithRetry("POST", path + "/checkpoints", null)
+                        .get()
+                        .decodeBody(BackupCheckpoint.class)
+                        .checkpointId();
     }
 
     private static Duration measureElapsed(long startNanos) {

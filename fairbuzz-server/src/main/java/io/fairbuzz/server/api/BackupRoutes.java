@@ -2,7 +2,6 @@ package io.fairbuzz.server.api;
 
 import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.archive.RestoreProgress;
-import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
@@ -52,9 +51,6 @@ final class BackupRoutes {
     private CompletableFuture<FullHttpResponse> createCheckpoint(ApiRequest request) {
         int shard = parseShard(request);
         return shards.callShard(shard, new HostRequest.CreateCheckpoint())
-                // Nobody can read the checkpoint without its ID.
-                .thenCompose(reply ->
-                        shards.createView(request).awaitAllRulings(shard).thenApply(_ -> reply))
                 .thenApply(reply -> Responses.createJson(
                         HttpResponseStatus.CREATED,
                         new BackupCheckpoint(((HostReply.CheckpointCreated) reply).checkpointId())));
@@ -69,15 +65,12 @@ final class BackupRoutes {
         if (checkpointId < 0) {
             throw new ApiException(ErrorCode.INVALID_FIELD, "checkpoint_id is required" + COMMAND_ADVICE);
         }
-        CompletableFuture<HostReply> page =
-                readCheckpoint(parseShard(request), new HostRequest.ExportCheckpoint(checkpointId, afterKey));
-        return page.thenApply(reply -> {
-            List<StoredValue> values = ((HostReply.Values) reply).values();
-            return Responses.createResponse(
-                    HttpResponseStatus.OK,
-                    HttpHeaderValues.APPLICATION_OCTET_STREAM,
-                    new BackupPage(cluster.getProtocolVersion(), values).encode());
-        });
+        int shard = parseShard(request);
+        return readCheckpoint(shard, new HostRequest.ExportCheckpoint(checkpointId, afterKey))
+                .thenApply(reply -> new BackupPage(cluster.getProtocolVersion(), ((HostReply.Values) reply).values()))
+                .thenCompose(page -> shards.createView(request).filterBackup(shard, page))
+                .thenApply(page -> Responses.createResponse(
+                        HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, page.encode()));
     }
 
     private CompletableFuture<HostReply> readCheckpoint(int shard, HostRequest.ExportCheckpoint export) {

@@ -2,6 +2,7 @@ package io.fairbuzz.server.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.ListedEvent;
 import io.fairbuzz.core.host.ListedQuestion;
@@ -100,9 +101,21 @@ final class ReadOnlyView {
         });
     }
 
-    /** Completes once the key may learn every ruling that {@code shard} has committed so far. */
-    CompletableFuture<Void> awaitAllRulings(int shard) {
-        return readOnly ? waiter.awaitAllReleases(shard) : completedFuture(null);
+    /** Refuses a page with data of a withheld ruling. A checkpoint gains no question, so its retries end within one window. */
+    CompletableFuture<BackupPage> filterBackup(int shard, BackupPage page) {
+        if (!readOnly || page.values().isEmpty()) {
+            return completedFuture(page);
+        }
+        return waiter.listWithheld(shard).thenApply(Set::copyOf).thenApply(withheld -> {
+            if (!withheld.isEmpty()
+                    && page.hasQuestion((roomId, question) -> withheld.contains(new QuestionId(roomId, question)))) {
+                throw new ApiException(
+                        ErrorCode.RULING_WITHHELD,
+                        "this page of shard=" + shard
+                                + " holds a ruling that is withheld from read-only keys until its answer window has passed; retry with the same checkpoint_id");
+            }
+            return page;
+        });
     }
 
     private CompletableFuture<Boolean> isHidden(QuestionId id, int waitMillis) {

@@ -37,12 +37,6 @@ record WithheldRulingWaiter(
         return readWithheld(shard, new HostRequest.GetWithheldRulings(null, 0));
     }
 
-    /** Completes once every ruling that {@code shard} withholds now is released. */
-    CompletableFuture<Void> awaitAllReleases(int shard) {
-        long startNanos = System.nanoTime();
-        return listWithheld(shard).thenCompose(withheld -> awaitReleases(withheld, startNanos));
-    }
-
     /** Repeats {@code command} after each release that it must wait for. Must be called on the thread of the request's handler. */
     CompletableFuture<HostReply> sendAfterReleases(Supplier<CompletableFuture<HostReply>> command) {
         return sendAfterReleases(command, Cancellation.getCurrent(), System.nanoTime());
