@@ -86,7 +86,7 @@ public final class ShardMonitor {
     private long replicasStalledAt = Long.MIN_VALUE;
 
     private long nodeFaultAt = Long.MIN_VALUE / 2;
-    /** The missing players who have returned on a new connection since {@link #nodeFaultAt}. */
+    /** The missing players who have returned on a new connection, and the new standbys, since {@link #nodeFaultAt}. */
     private int returnedCount;
 
     private long joinsBlockedAt = Long.MIN_VALUE;
@@ -175,7 +175,7 @@ public final class ShardMonitor {
     void recordJoin(PlayerWait<?> wait, ConnectionState connection, boolean replayed) {
         connectionCount++;
         standbyJoinCount += connection.joinedAsStandby ? 1 : 0;
-        returnedCount += !replayed && missingPlayers.contains(wait) ? 1 : 0;
+        returnedCount += !replayed && (connection.standby || missingPlayers.contains(wait)) ? 1 : 0;
         setMissing(wait, false);
     }
 
@@ -260,8 +260,8 @@ public final class ShardMonitor {
             if (member.cause == PlayerWait.Cause.CLOSED) {
                 member.cause = PlayerWait.Cause.LOST;
                 member.probeDue = true;
-                member.timer.scheduleNoLaterThan(now);
             }
+            member.timer.scheduleNoLaterThan(now);
         }
     }
 
@@ -312,7 +312,9 @@ public final class ShardMonitor {
      */
     private void checkJoins(boolean peerUnresponsive, long now) {
         peerUnresponsiveAt = peerUnresponsive ? now : peerUnresponsiveAt;
-        int usualCount = 1 + Math.max(0, presentPlayerCount - standbyJoinCount) / PLAYERS_PER_USUAL_DEPARTURE;
+        int usualCount = Math.max(
+                SilenceMonitor.getAlarmThreshold(presentPlayerCount) - 1,
+                1 + (presentPlayerCount - standbyJoinCount) / PLAYERS_PER_USUAL_DEPARTURE);
         if (now - nodeFaultAt < Timeouts.MAX_PRESUMED_FAULT_MICROS
                 && (peerUnresponsive || missingPlayers.size() > Math.max(usualCount, returnedCount))) {
             joinsBlockedAt = now;

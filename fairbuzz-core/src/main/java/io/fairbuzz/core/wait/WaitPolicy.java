@@ -54,6 +54,15 @@ public final class WaitPolicy {
                 || (wait.hasAwaitedConnection(question) && !isUnreachable(wait, question));
     }
 
+    /** Returns whether the player has gone by their own act, so that a new primary must not count them as lost with a node. */
+    public boolean hasDeparted(PlayerWait<?> wait) {
+        boolean crashed = wait.connections.isEmpty()
+                && !wait.massReset
+                && wait.cause == Cause.LOST
+                && wait.timeoutMicros < reconnectMicros;
+        return wait.hasSessionEnded() || wait.isAway() || crashed;
+    }
+
     /** Adds a spectator's connection, for which no rule applies. */
     public static <C extends ConnectionState> void addSpectatorConnection(PlayerWait<C> wait, C connection) {
         wait.connections.add(connection);

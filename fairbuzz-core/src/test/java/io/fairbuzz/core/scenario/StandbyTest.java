@@ -151,6 +151,41 @@ class StandbyTest {
         assertWinOn(rejoined);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void playerWhoWasGoneBeforeAFailoverIsNoSignOfBlockedJoins(boolean crashes) {
+        silenceBoth();
+        shard.openQuestion(1, 10_000);
+        other.session.onPass(1, shard.now, shard.now);
+        if (crashes) {
+            main.session.onClosed(false);
+            standby.session.onClosed(false);
+        }
+        shard.advanceMillis(crashes ? 1000 : 9500);
+        shard.peerUnresponsive = true;
+        shard.failOver();
+        shard.advanceMillis(17_500);
+
+        assertThat(other.ruling).isNotNull();
+    }
+
+    @Test
+    void newStandbysShowThatJoinsAreNotBlocked() {
+        shard.joinPlayer(shard.gatewayA, "missing1");
+        shard.joinPlayer(shard.gatewayA, "missing2");
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = true;
+        shard.failOver();
+        shard.advanceMillis(2000);
+        standby.session.onPromote(shard.now, shard.now);
+        standby.sendAnswer(200);
+        shard.joinStandby(shard.gatewayB, "player");
+        shard.joinStandby(shard.gatewayB, "other");
+        shard.advanceMillis(7500);
+
+        assertThat(other.ruling).isNotNull();
+    }
+
     @Test
     void vanishedPlayerDoesNotHoldALongWindowPastItsEnd() {
         silenceBoth();
