@@ -31,7 +31,7 @@ final class UnprovenDiskRisk {
                 ? Optional.empty()
                 : Optional.of(
                         ("Start node %s: replicas on node %s wait for it, because they cannot prove that their disk is current."
-                                        + " If it cannot start, and no waiting replica has an old copy of its disk, run `fairbuzz confirm-disk`.")
+                                        + " If its process has ended and cannot start, and no waiting replica has an old copy of its disk, run `fairbuzz confirm-disk`.")
                                 .formatted(String.join(" and ", absentNodes), String.join(" and ", waitingNodes)));
     }
 

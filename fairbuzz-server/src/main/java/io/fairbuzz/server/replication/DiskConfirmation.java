@@ -1,5 +1,6 @@
 package io.fairbuzz.server.replication;
 
+import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.core.recovery.Stage;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
@@ -9,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -23,13 +25,19 @@ public final class DiskConfirmation {
     /** One line of the command's output. */
     public record Outcome(boolean succeeded, String description) {}
 
+    record Request(List<String> stoppedNodes) {}
+
     private DiskConfirmation() {}
 
-    /** Sends the statement to all {@code peers} at once, because their replicas may need each other for a quorum. Blocks. */
-    public static List<Outcome> confirmDisks(NodeTransport transport, List<InetSocketAddress> peers) {
+    /**
+ * Sends the statement to all {@code peers} at once, because their replicas may need each other for a quorum. Blocks.
+ *
+ * @param stoppedNodes nodes whose processes have ended according to the operator
+ */
+    public static List<Outcome> confirmDisks(NodeTransport transport, List<InetSocketAddress> peers, List<String> stoppedNodes) {
         List<CompletableFuture<Stream<Outcome>>> replies = peers.stream()
                 .map(peer -> transport
-                        .requestAddress(peer, MessageType.RAFT_DISK_CONFIRMATION, new byte[0], TIMEOUT)
+                        .requestAddress(peer, MessageType.RAFT_DISK_CONFIRMATION, RecoveryMessages.encode(new Request(stoppedNodes)), TIMEOUT)
                         .handle((payload, error) -> error == null
                                 ? Stream.of(RecoveryMessages.decode(payload, Outcome[].class))
                                 : Stream.of(new Outcome(
@@ -40,7 +48,7 @@ public final class DiskConfirmation {
     }
 
     /** Runs on the node. Evidence against one replica refuses all of them, because they share the disk. Blocks. */
-    static List<Outcome> confirmLocalDisk(String nodeId, Collection<ReplicaRecovery> replicas) {
+    static List<Outcome> confirmLocalDisk(String nodeId, Collection<ReplicaRecovery> replicas, Request request) {
         List<ReplicaRecovery> waitingReplicas = replicas.stream()
                 .filter(replica -> replica.getAdmission().getStage() != Stage.RECOVERED
                         && replica.getAdmission().isMember())
@@ -49,21 +57,29 @@ public final class DiskConfirmation {
         if (waitingReplicas.isEmpty()) {
             return List.of(new Outcome(true, nodeId + ": unchanged, because none of its replicas is waiting"));
         }
-        String evidence = joinAll(waitingReplicas.stream()
-                        .map(replica -> replica.collectAllReports(List.of())
-                                .thenApply(reports -> replica.getAdmission().findOldDiskEvidence(reports))))
+        String refusal = joinAll(waitingReplicas.stream().map(replica -> replica.collectAllReports(List.of())
+                        .thenApply(reports -> findRefusal(replica.getAdmission(), reports, request))))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        if (evidence != null) {
-            return List.of(new Outcome(
-                    false,
-                    nodeId + ": unchanged, because its disk is old: " + evidence
-                            + ". Start the missing nodes, or see `fairbuzz recover --help` if they are lost"));
+        if (refusal != null) {
+            return List.of(new Outcome(false, nodeId + ": unchanged, because " + refusal));
         }
         return joinAll(waitingReplicas.stream()
                         .map(replica -> confirmReplica(replica.getGroupId() + " on " + nodeId, replica)))
                 .toList();
+    }
+
+    private static @Nullable String findRefusal(ReplicaAdmission admission, List<ReplicaReport> reports, Request request) {
+        String evidence = admission.findOldDiskEvidence(reports);
+        if (evidence != null) {
+            return "its disk is old: " + evidence + ". Start the missing nodes, or see `fairbuzz recover --help` if they are lost";
+        }
+        List<String> witnesses = admission.listAbsentWitnesses(reports, request.stoppedNodes());
+        return witnesses.isEmpty()
+                ? null
+                : "the witnesses " + witnesses + " of its last stop do not respond, and could later accept a copy of this disk."
+                        + " Reconnect them, or end their processes and add --stopped " + String.join(",", witnesses);
     }
 
     private static CompletableFuture<Outcome> confirmReplica(String name, ReplicaRecovery replica) {

@@ -85,7 +85,7 @@ public final class RaftReplicationService implements ReplicationService {
                         .thenCompose(inventory -> handleOverride(payload, inventory)));
         transport.registerRequestHandler(
                 MessageType.RAFT_DISK_CONFIRMATION,
-                (_, _) -> CompletableFuture.supplyAsync(this::handleDiskConfirmation, context.blockingExecutor()));
+                (_, payload) -> CompletableFuture.supplyAsync(() -> handleDiskConfirmation(payload), context.blockingExecutor()));
         transport.registerRequestHandler(MessageType.RAFT_DIGEST, (_, payload) -> handleDigestRequest(payload));
         transport.addDisconnectListener(
                 nodeId -> replicas.values().forEach(replica -> replica.handleDisconnect(nodeId)));
@@ -206,11 +206,11 @@ public final class RaftReplicationService implements ReplicationService {
                 .thenApply(_ -> new byte[0]);
     }
 
-    private byte[] handleDiskConfirmation() {
+    private byte[] handleDiskConfirmation(byte[] payload) {
         requireStartedReplicas(inventorySource.get());
         return RecoveryMessages.encode(DiskConfirmation.confirmLocalDisk(
                 context.transport().getLocalNodeId(),
-                replicas.values().stream().map(RaftReplica::getRecovery).toList()));
+                replicas.values().stream().map(RaftReplica::getRecovery).toList(), RecoveryMessages.decode(payload, DiskConfirmation.Request.class)));
     }
 
     private void requireStartedReplicas(NodeInventory inventory) {

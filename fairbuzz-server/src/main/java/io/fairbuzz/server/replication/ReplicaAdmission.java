@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
@@ -69,6 +70,15 @@ final class ReplicaAdmission {
 
     private volatile int committedMemberCount;
 
+    /** The best surviving log when an operator replaced the members. A quorum of the new ones need not include its holder. */
+    private volatile LogPosition survivingPosition = LogPosition.EMPTY;
+
+    /** The witnesses of the token that this start has found. */
+    private volatile List<String> tokenWitnesses = List.of();
+
+    /** Members that may not have seen this start after an operator has confirmed it, and would confirm the proof of an earlier one. */
+    private final Set<String> uninformedNodes = ConcurrentHashMap.newKeySet();
+
     ReplicaAdmission(
             RaftControl node,
             Environment environment,
@@ -112,6 +122,7 @@ final class ReplicaAdmission {
                     && !watermark.isDiskBehind()
                     && token.isReachedBy(state.term(), state.lastLogPosition())) {
                 rule.addDiskProof(token.proof());
+ tokenWitnesses = token.proof().witnesses();
             }
         }
         advanceToResetTerm();
@@ -139,7 +150,7 @@ final class ReplicaAdmission {
                 && !resets.getLast().survivors().contains(localNodeId)) {
             return false;
         }
-        return stage != Stage.COLLECTING && readRule(current -> current.canSupportCandidate(position));
+        return stage != Stage.COLLECTING && position.compareTo(survivingPosition) >= 0 && readRule(current -> current.canSupportCandidate(position));
     }
 
     /** See {@link HistoryReset#skipsEntry}. */
@@ -361,6 +372,7 @@ final class ReplicaAdmission {
         recordMembers(readRule(RecoveryRule::getMembers));
         node.adoptTermWithSpentVote(readRule(RecoveryRule::getAdoptedTerm));
         watermark.recordAdmission(readRule(RecoveryRule::getAdoptedTerm), readRule(RecoveryRule::getRequiredPosition));
+        writeOrHalt(tokenFile::delete);
         stage = Stage.CATCHING_UP;
         // The preferred leader starts an election first. Pre-vote makes that harmless if there is a leader.
         if (initialMembers.indexOf(localNodeId) == 0) {
@@ -437,6 +449,17 @@ final class ReplicaAdmission {
                 .orElse(null);
     }
 
+    /**
+     * Returns the witnesses of this disk's token unless one of them has seen this start or has stopped. If the replica started without them,
+     * they would later confirm a copy of the disk.
+     */
+    List<String> listAbsentWitnesses(List<ReplicaReport> reports, List<String> stoppedNodes) {
+        boolean tokenSpent = stage != Stage.COLLECTING
+                || stoppedNodes.stream().anyMatch(tokenWitnesses::contains)
+                || reports.stream().anyMatch(report -> tokenWitnesses.contains(report.nodeId()));
+        return tokenSpent ? List.of() : tokenWitnesses;
+    }
+
     /** Applies a {@link DiskConfirmation} from the next round on. Returns false, and changes nothing, if a waiting replica is wiped. */
     boolean declareDiskCurrent() {
         if (stage != Stage.COLLECTING) {
@@ -449,7 +472,21 @@ final class ReplicaAdmission {
         synchronized (rule) {
             rule.declareDiskCurrent();
         }
+        uninformedNodes.addAll(getNodesToAsk());
         return true;
+    }
+
+    /** Returns the nodes to which this replica must keep sending a report request with its incarnation. */
+    List<String> listUninformedNodes() {
+        if (!uninformedNodes.isEmpty()) {
+            RaftNode.RaftState state = node.readState();
+            uninformedNodes.removeIf(nodeId -> !state.members().contains(nodeId) && !state.oldMembers().contains(nodeId));
+        }
+        return uninformedNodes.stream().sorted().toList();
+    }
+
+    void markInformed(List<ReplicaReport> reports) {
+        reports.forEach(report -> uninformedNodes.remove(report.nodeId()));
     }
 
     void applyPlan(RecoveryPlan plan, List<ReplicaReport> reports, List<String> lostNodes) {
@@ -475,6 +512,15 @@ final class ReplicaAdmission {
             return;
         }
         environment.logger().warn("groupId={} is recovered by an operator: {}", node.getGroupId(), plan.description());
+        LogPosition bestPosition = reports.stream()
+                .filter(report -> plan.survivors().contains(report.nodeId()))
+                .map(ReplicaReport::lastLogPosition)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        // A repeated recovery can find that the holder has lost the end of its log.
+        if (!plan.newMembers().isEmpty() || bestPosition.compareTo(survivingPosition) < 0) {
+            survivingPosition = bestPosition;
+        }
         evaluateReports(reports, local -> rule.evaluateOverride(local, reports, lostNodes));
         if (stage == Stage.COLLECTING) {
             throw new ReplicationException(

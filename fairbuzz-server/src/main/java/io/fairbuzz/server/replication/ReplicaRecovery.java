@@ -106,7 +106,7 @@ final class ReplicaRecovery {
     private void runRound() {
         if (admission.getStage() == Stage.RECOVERED) {
             admission.finishRounds();
-            renewLease();
+            runPeriodicTasks();
             return;
         }
         long elapsedMillis = getElapsedMillis();
@@ -129,9 +129,10 @@ final class ReplicaRecovery {
     }
 
     /** Repeats until the replica's thread ends. */
-    private void renewLease() {
+    private void runPeriodicTasks() {
         watermark.renewLease();
-        createDelayedExecutor(context.options().electionTimeoutMillis()).execute(this::renewLease);
+        collectReports(admission.listUninformedNodes()).thenAccept(admission::markInformed);
+        createDelayedExecutor(context.options().electionTimeoutMillis()).execute(this::runPeriodicTasks);
     }
 
     private Executor createDelayedExecutor(long delayMillis) {

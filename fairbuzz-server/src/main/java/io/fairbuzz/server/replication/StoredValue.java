@@ -14,6 +14,9 @@ interface StoredValue<T> {
 
     void write(T value) throws IOException;
 
+    /** Need not outlast a power loss. */
+    void delete() throws IOException;
+
     /** A checksummed JSON file. */
     record JsonFile<T>(Path path, Class<T> type) implements StoredValue<T> {
         @Override
@@ -24,6 +27,11 @@ interface StoredValue<T> {
         @Override
         public void write(T value) throws IOException {
             ChecksummedFile.writeJson(path, value);
+        }
+
+        @Override
+        public void delete() throws IOException {
+            Files.deleteIfExists(path);
         }
     }
 }

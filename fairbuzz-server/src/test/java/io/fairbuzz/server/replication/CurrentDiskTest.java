@@ -136,6 +136,21 @@ class CurrentDiskTest {
     }
 
     @Test
+    void confirmationNeedsTheWitnessOfAnUnspentToken() throws IOException {
+        group.stopNode("b");
+        group.killNodes("c");
+        group.startNode("a", MEMBERS);
+        startAfterReboot("b");
+
+        assertThat(group.confirmDisks("b")).singleElement().satisfies(outcome -> {
+            assertThat(outcome.succeeded()).isFalse();
+            assertThat(outcome.description()).endsWith("--stopped c");
+        });
+        assertThat(group.confirmDisks(List.of("c"), "a", "b")).hasSize(2).allMatch(DiskConfirmation.Outcome::succeeded);
+        assertThat(group.readEntries("b")).containsExactly("question");
+    }
+
+    @Test
     void confirmationOfAnEmptyDiskIsRefusedWithoutAWitness() throws Exception {
         group.killNodes("b", "c");
         group.deleteWatermark("b");

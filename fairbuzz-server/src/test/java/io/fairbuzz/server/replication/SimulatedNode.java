@@ -46,6 +46,9 @@ final class SimulatedNode {
                 public void write(T value) {
                     values.put(type, value);
                 }
+
+@Override
+public void delete() { values.remove(type); }
             };
         }
     }

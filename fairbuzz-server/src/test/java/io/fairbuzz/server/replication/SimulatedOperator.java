@@ -95,7 +95,7 @@ final class SimulatedOperator {
         }
     }
 
-    /** Runs {@code confirm-disk} if the disk is current, and every node that it cannot reach is stopped. */
+    /** Runs {@code confirm-disk} if the disk is current. A node that is only cut off could confirm a former machine, so none may exist then. */
     void confirmDisk(SimulatedNode node) {
         SimulatedReplica replica = node.replica;
         if (replica == null
@@ -107,7 +107,9 @@ final class SimulatedOperator {
         List<String> runningNodes =
                 simulation.listReplicas().stream().map(other -> other.nodeId).toList();
         List<ReplicaReport> reports = replica.requestReports(runningNodes, replica.watermark.getIncarnation());
-        if (reports.size() == runningNodes.size()) {
+        List<String> stoppedNodes = simulation.nodes.keySet().stream().filter(nodeId -> !runningNodes.contains(nodeId)).toList();
+        if ((reports.size() == runningNodes.size() || node.formerMachines.isEmpty())
+                && replica.admission.listAbsentWitnesses(reports, stoppedNodes).isEmpty()) {
             String evidence = replica.admission.findOldDiskEvidence(reports);
             boolean confirmed = evidence == null && replica.admission.declareDiskCurrent();
             simulation.countEvent(

@@ -130,6 +130,7 @@ final class SimulatedReplica implements RaftControl {
         } else {
             admission.finishRounds();
             watermark.renewLease();
+ admission.markInformed(requestReports(admission.listUninformedNodes(), watermark.getIncarnation()));
         }
         if (commitIndex > loadedCommitIndex && simulation.random.nextInt(3) == 0) {
             disk.commitPosition = getPosition(commitIndex);

@@ -166,9 +166,13 @@ final class TestGroup implements AutoCloseable {
     }
 
     List<DiskConfirmation.Outcome> confirmDisks(String... nodeIds) {
+ return confirmDisks(List.of(), nodeIds);
+}
+
+    List<DiskConfirmation.Outcome> confirmDisks(List<String> stoppedNodes, String... nodeIds) {
         return DiskConfirmation.confirmDisks(
                 getReplica(nodeIds[0]).transport,
-                Stream.of(nodeIds).map(addresses::get).toList());
+                Stream.of(nodeIds).map(addresses::get).toList(), stoppedNodes);
     }
 
     /** Makes {@code targetName} a copy of the directory {@code sourceName}, or removes it if there is no source. */
