@@ -41,6 +41,12 @@ The node refuses if any of its waiting replicas is provably old, because they sh
 An empty replica is never confirmed. A leader's own entries are no evidence, because it sends them before it stores them. None of this finds a copy
 that lacks only what the missing node saw, which is why the command needs `--accept-data-loss`.
 
+**A node that is only cut off** has not seen the confirmed start, and would still confirm the proof of the start before it. A model tester lost 6 of 6 rulings that
+way: the token's witness was paused during a truthful `confirm-disk`, and later accepted a copy. Now the command refuses while the witnesses of an unspent token are silent,
+unless `--stopped` names one, and a confirmed replica repeats its report request until every member has seen its start. A witness's lease would have to outlast a
+reboot, and the command would have to wait that long. What remains is a former machine's watermark, which the current disk cannot know of, so the missing node's
+process must have ended.
+
 **Wrong first version.** Confirming left the new watermark at term 0 after a reboot, so any older disk would have passed the next restart. It now starts
 from the stored state. This was found by reading.
 

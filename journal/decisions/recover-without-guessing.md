@@ -35,6 +35,10 @@ and none knew to be committed. A lone survivor's disk from before 0.4.0 proves o
 *Rejected.* Storing the peers' incarnations in shared memory would prove a joint process restart to `recover`. It does nothing after a power loss, and a
 `confirm-disk` on another machine defeats it.
 
+**The best log was assumed to hold what any survivor knows to be committed.** [By reasoning](../recover-commits-uncommitted-entries.md) it can hold a rival entry instead;
+no seed has shown that. A first check compared only the last terms, and wrongly refused 11 of 15,000 seeds. Reports now state where the terms of their uncommitted
+entries start, and `recover` refuses only a real contradiction.
+
 **A lone survivor confirmed its own disk for ever.** Its former machine cannot learn that a copy has run elsewhere.
 
 | Option | Result |
@@ -57,6 +61,7 @@ length of the stop defeats it. A watermark of 0.4.0 has no lease, and is accepte
 | No leader, even after `recover` | The library refuses the pre-vote of a candidate that the local log does not list. A member that missed a membership change then blocks the added one | Grant it if the candidate's log is later. This replaces the special case for a sole member |
 | An old disk voted (1 of 20,000 seeds) | A plan's reports confirmed a proof, although their senders had not seen this start | `evaluateOverride` confirms none |
 | An old disk voted (2 of 20,000) | The lost nodes stayed waived. A later round without the best survivor lowered the log position that candidates need | The override covers one round |
+| A replica removed an applied entry (1 of 15,000) | The new members included a holder of the best log, but a quorum of the others did not wait for it | No survivor supports a shorter log |
 | No leader | Only a joining replica held a log | It becomes a member |
 
 **A wrong invariant.** "A node votes once in a term" failed in 1 of 20,000 seeds: the voter and a candidate that had lost both returned with old disks. Nobody
@@ -78,4 +83,3 @@ Steps 1 and 2 are also what a continuous backup needs to restore one shard into 
 ## Limits
 
 - Two copies of a lone survivor that run at once, or lost nodes that run and reach only each other, publish separate results. No message connects them.
-- The best log is assumed to hold what any survivor knows to be committed; see [the earlier note](../recover-commits-uncommitted-entries.md).

@@ -1,6 +1,5 @@
 package io.fairbuzz.server;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.server.api.HostApi;
 import io.fairbuzz.server.api.NodeHealth;
@@ -167,8 +166,6 @@ public final class Node implements AutoCloseable {
         ControlClient control = new ControlClient(clusterConfig, transport, cluster);
         RaftReplicationService replication =
                 addComponent(new RaftReplicationService(transport, replicationOptions, meters));
-        // An earlier release would ignore the reset, and take the log for complete.
-        replication.setResetListener(() -> directoryLock.raiseFormat(NodeProtocol.VERSION_4));
 
         StreamRouter router = new StreamRouter(transport, cluster);
         CompletableFuture<ClientPort> openClientPort = new CompletableFuture<>();

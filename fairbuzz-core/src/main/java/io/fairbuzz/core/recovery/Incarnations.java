@@ -9,7 +9,7 @@ import java.util.Map;
  * @param previousByNode for each other node, the incarnation that the reporter saw before that node's latest one
  */
 public record Incarnations(long current, Map<String, Long> previousByNode) {
-    /** The incarnation of a release before 0.4.0, or one that was not seen. */
+    /** An incarnation that was not seen. */
     public static final long UNKNOWN = 0;
 
     public static final Incarnations NONE = new Incarnations(UNKNOWN, Map.of());

@@ -79,6 +79,11 @@ public record RecoveryPlan(
         List<String> survivorList = List.copyOf(survivors);
         HistoryReset reset = null;
         if (historyLost || (rule.isGrowthPossible() && !hasLeader && !waitingNodes.isEmpty())) {
+            List<String> rivalNodes = listNodes(reports, best::lacksCommittedEntryOf);
+            if (!rivalNodes.isEmpty()) {
+                return createRefusal("nodes " + rivalNodes + " know of commits that the log of node " + best.nodeId()
+                        + " lacks. Keep a copy of its data directory, and start it with an empty one");
+            }
             long maxTerm = reports.stream().mapToLong(ReplicaReport::term).max().orElseThrow();
             reset = new HistoryReset(
                     best.lastLogPosition(),

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param wiped whether the replica began with an empty disk, or one that is known to have lost data, and has yet to reach the log that it may have acknowledged
  * @param resets the resets in this replica's history
  * @param commitIndex a lower bound of the committed part of this log
+ * @param termStarts the position at {@code commitIndex}, and then the first position of each later term in the log; empty if the replica has a
+ *     leader, and null from release 0.4.0
  * @param diskCurrent whether a proof or an operator has shown that this start has a current disk
  * @param promisesByNode for each other node, the latest term in which its messages have shown a stored state, and the length of its log
  *     in that term; null from release 0.4.0
@@ -35,9 +37,11 @@ public record ReplicaReport(
         List<HistoryReset> resets,
         Incarnations incarnations,
         long commitIndex,
+        List<LogPosition> termStarts,
         boolean diskCurrent,
         Map<String, LogPosition> promisesByNode) {
     public ReplicaReport {
+        termStarts = Objects.requireNonNullElse(termStarts, List.of());
         promisesByNode = Objects.requireNonNullElse(promisesByNode, Map.of());
     }
 
@@ -66,8 +70,25 @@ public record ReplicaReport(
                 List.of(),
                 Incarnations.NONE,
                 0,
+                List.of(),
                 false,
                 Map.of());
+    }
+
+    /**
+     * Returns whether this log lacks the last entry that {@code other} knows to be committed. Even a log with a later last term can, because a
+     * follower may learn of a commit before it has an entry of the committing leader's term (Raft, section 5.4.2).
+     */
+    public boolean lacksCommittedEntryOf(ReplicaReport other) {
+        if (termStarts.isEmpty() || other.termStarts.isEmpty() || other.commitIndex <= commitIndex) {
+            return false;
+        }
+        LogPosition committed = other.termStarts.getFirst();
+        return committed.index() > lastLogPosition.index()
+                || termStarts.reversed().stream()
+                        .filter(start -> start.index() <= committed.index())
+                        .limit(1)
+                        .anyMatch(start -> start.term() != committed.term());
     }
 
     /** Returns whether each of the two replicas has a reset that the other lacks. */

@@ -12,9 +12,12 @@ import io.fairbuzz.core.model.HistoryOffsets;
 import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.model.RoomSettings;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryPlanTest {
     private static final List<String> MEMBERS = List.of("a", "b", "c");
@@ -49,6 +52,53 @@ class RecoveryPlanTest {
         assertThat(position).isGreaterThan(FeedGap.MIN_RESUME_POSITION);
         assertThat(state.getArchive().readFeedItem(position).mayLackJudgements(position))
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 7", "4, 5"})
+    void entriesOfAQuorumAreKeptOnlyIfItHasNotLeftTheirTerm(long secondTerm, long expectedCommitIndex) {
+        RecoveryPlan plan = planRecovery(
+                createReport("b", 3, new LogPosition(3, 9), new LogPosition(3, 5)),
+                createReport("c", secondTerm, new LogPosition(3, 7), new LogPosition(3, 4)));
+
+        assertThat(plan.reset().commitIndex()).isEqualTo(expectedCommitIndex);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, false", "7, true"})
+    void commitOfAnotherSurvivorCountsOnlyIfTheBestLogHoldsItsEntry(
+            long firstIndexOfLastTerm, boolean expectedFeasible) {
+        RecoveryPlan plan = planRecovery(
+                createReport(
+                        "b", 3, new LogPosition(3, 7), new LogPosition(2, 5), new LogPosition(3, firstIndexOfLastTerm)),
+                createReport("c", 4, new LogPosition(2, 6), new LogPosition(2, 6)));
+
+        assertThat(plan.feasible()).isEqualTo(expectedFeasible);
+    }
+
+    private RecoveryPlan planRecovery(ReplicaReport... reports) {
+        return RecoveryPlan.createPlan(List.of(reports), List.of("a"), Set.of("b", "c"), MEMBERS, random);
+    }
+
+    private static ReplicaReport createReport(
+            String nodeId, long term, LogPosition position, LogPosition... termStarts) {
+        return new ReplicaReport(
+                nodeId,
+                term,
+                position,
+                MEMBERS,
+                List.of(),
+                List.of(),
+                MEMBERS,
+                null,
+                Stage.COLLECTING,
+                false,
+                List.of(),
+                Incarnations.NONE,
+                termStarts[0].index(),
+                List.of(termStarts),
+                false,
+                Map.of());
     }
 
     private long computeResumePosition() {

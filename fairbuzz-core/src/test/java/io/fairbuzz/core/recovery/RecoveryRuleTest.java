@@ -210,10 +210,13 @@ class RecoveryRuleTest {
                         List.of(),
                         new Incarnations(1, Map.of("a", seenIncarnation)),
                         0,
+                        List.of(),
                         false,
                         Map.of()))
                 .toList();
 
+        rule.evaluateOverride(createReport("a", 5, members), reports, List.of());
+        assertThat(rule.getConfirmedProof()).as("after the reports of a plan").isNull();
         assertThat(rule.evaluateRound(createReport("a", 5, members), reports, earlierVotesExpired))
                 .isEqualTo(expected);
     }
@@ -292,6 +295,7 @@ class RecoveryRuleTest {
                         List.of(),
                         Incarnations.NONE,
                         0,
+                        List.of(),
                         false,
                         Map.of()))
                 .toList();

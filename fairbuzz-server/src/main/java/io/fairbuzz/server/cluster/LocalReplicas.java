@@ -1,6 +1,5 @@
 package io.fairbuzz.server.cluster;
 
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.replication.NodeInventory;
@@ -190,9 +189,6 @@ final class LocalReplicas {
     private void startReplica(int shard, List<String> members) throws IOException {
         LOGGER.info("Starting the replica of {} with members {}", Assignment.describeGroup(shard), members);
         Path directory = identity.claimReplica(getGroupId(shard));
-        if (cache.getMap().protocolVersion < NodeProtocol.VERSION_4) {
-            new ReplicaDirectory(directory).deleteCommitFile();
-        }
         Assignment assignment = cache.getMap().findAssignment(shard);
         if (assignment != null && assignment.formed()) {
             new ReplicaDirectory(directory).markGroupFormed();

@@ -10,9 +10,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's statement that a node's disk holds everything that the node has ever stored. Its waiting replicas then need only a
@@ -30,14 +30,19 @@ public final class DiskConfirmation {
     private DiskConfirmation() {}
 
     /**
- * Sends the statement to all {@code peers} at once, because their replicas may need each other for a quorum. Blocks.
- *
- * @param stoppedNodes nodes whose processes have ended according to the operator
- */
-    public static List<Outcome> confirmDisks(NodeTransport transport, List<InetSocketAddress> peers, List<String> stoppedNodes) {
+     * Sends the statement to all {@code peers} at once, because their replicas may need each other for a quorum. Blocks.
+     *
+     * @param stoppedNodes nodes whose processes have ended according to the operator
+     */
+    public static List<Outcome> confirmDisks(
+            NodeTransport transport, List<InetSocketAddress> peers, List<String> stoppedNodes) {
         List<CompletableFuture<Stream<Outcome>>> replies = peers.stream()
                 .map(peer -> transport
-                        .requestAddress(peer, MessageType.RAFT_DISK_CONFIRMATION, RecoveryMessages.encode(new Request(stoppedNodes)), TIMEOUT)
+                        .requestAddress(
+                                peer,
+                                MessageType.RAFT_DISK_CONFIRMATION,
+                                RecoveryMessages.encode(new Request(stoppedNodes)),
+                                TIMEOUT)
                         .handle((payload, error) -> error == null
                                 ? Stream.of(RecoveryMessages.decode(payload, Outcome[].class))
                                 : Stream.of(new Outcome(
@@ -57,8 +62,9 @@ public final class DiskConfirmation {
         if (waitingReplicas.isEmpty()) {
             return List.of(new Outcome(true, nodeId + ": unchanged, because none of its replicas is waiting"));
         }
-        String refusal = joinAll(waitingReplicas.stream().map(replica -> replica.collectAllReports(List.of())
-                        .thenApply(reports -> findRefusal(replica.getAdmission(), reports, request))))
+        String refusal = joinAll(waitingReplicas.stream()
+                        .map(replica -> replica.collectAllReports(List.of())
+                                .thenApply(reports -> findRefusal(replica.getAdmission(), reports, request))))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -70,15 +76,18 @@ public final class DiskConfirmation {
                 .toList();
     }
 
-    private static @Nullable String findRefusal(ReplicaAdmission admission, List<ReplicaReport> reports, Request request) {
+    private static @Nullable String findRefusal(
+            ReplicaAdmission admission, List<ReplicaReport> reports, Request request) {
         String evidence = admission.findOldDiskEvidence(reports);
         if (evidence != null) {
-            return "its disk is old: " + evidence + ". Start the missing nodes, or see `fairbuzz recover --help` if they are lost";
+            return "its disk is old: " + evidence
+                    + ". Start the missing nodes, or see `fairbuzz recover --help` if they are lost";
         }
         List<String> witnesses = admission.listAbsentWitnesses(reports, request.stoppedNodes());
         return witnesses.isEmpty()
                 ? null
-                : "the witnesses " + witnesses + " of its last stop do not respond, and could later accept a copy of this disk."
+                : "the witnesses " + witnesses
+                        + " of its last stop do not respond, and could later accept a copy of this disk."
                         + " Reconnect them, or end their processes and add --stopped " + String.join(",", witnesses);
     }
 

@@ -12,6 +12,8 @@ interface RaftControl {
 
     LogPosition getLastLogPosition();
 
+    long getEntryTerm(long index);
+
     boolean hasDeferredInitialElection();
 
     void adoptTermWithSpentVote(long term);

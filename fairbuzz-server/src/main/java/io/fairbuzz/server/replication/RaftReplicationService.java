@@ -52,8 +52,6 @@ public final class RaftReplicationService implements ReplicationService {
 
     private volatile Supplier<NodeInventory> inventorySource = () -> new NodeInventory(true, 0, Map.of());
 
-    private volatile Runnable resetListener = () -> {};
-
     public RaftReplicationService(NodeTransport transport, ReplicationOptions options, MeterRegistry meters) {
         this(transport, options, meters, FatalError::halt);
     }
@@ -71,7 +69,6 @@ public final class RaftReplicationService implements ReplicationService {
                         Thread.ofPlatform().daemon().name("raft-snapshot-", 0).factory()),
                 new CopyThrottle(options.snapshotCopyBytesPerSecond()),
                 new CopyThrottle(options.snapshotCopyBytesPerSecond()),
-                () -> resetListener.run(),
                 onFatalError);
         // The library refuses to start a node unless some RPC server has registered its address.
         NodeManager.getInstance()
@@ -85,7 +82,8 @@ public final class RaftReplicationService implements ReplicationService {
                         .thenCompose(inventory -> handleOverride(payload, inventory)));
         transport.registerRequestHandler(
                 MessageType.RAFT_DISK_CONFIRMATION,
-                (_, payload) -> CompletableFuture.supplyAsync(() -> handleDiskConfirmation(payload), context.blockingExecutor()));
+                (_, payload) -> CompletableFuture.supplyAsync(
+                        () -> handleDiskConfirmation(payload), context.blockingExecutor()));
         transport.registerRequestHandler(MessageType.RAFT_DIGEST, (_, payload) -> handleDigestRequest(payload));
         transport.addDisconnectListener(
                 nodeId -> replicas.values().forEach(replica -> replica.handleDisconnect(nodeId)));
@@ -101,11 +99,6 @@ public final class RaftReplicationService implements ReplicationService {
                 "replicas.mismatched",
                 "Replicas whose digest differs from that of another member",
                 RaftReplica::hasDigestMismatch);
-    }
-
-    /** {@code listener} returns before a replica stores or loads a history reset. It may block. */
-    public void setResetListener(Runnable listener) {
-        resetListener = listener;
     }
 
     private void registerGauge(String name, String description, Predicate<RaftReplica> isCounted) {
@@ -210,7 +203,8 @@ public final class RaftReplicationService implements ReplicationService {
         requireStartedReplicas(inventorySource.get());
         return RecoveryMessages.encode(DiskConfirmation.confirmLocalDisk(
                 context.transport().getLocalNodeId(),
-                replicas.values().stream().map(RaftReplica::getRecovery).toList(), RecoveryMessages.decode(payload, DiskConfirmation.Request.class)));
+                replicas.values().stream().map(RaftReplica::getRecovery).toList(),
+                RecoveryMessages.decode(payload, DiskConfirmation.Request.class)));
     }
 
     private void requireStartedReplicas(NodeInventory inventory) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.fairbuzz.core.recovery.Incarnations;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
@@ -23,7 +22,7 @@ final class RecoveryMessages {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
     /**
-     * Encoded as two JSON values, because a release before 0.4.0 sends and reads only the first.
+     * Encoded as two JSON values.
      *
      * @param incarnation that of the requesting replica if the report may admit it to the group, otherwise null
      */
@@ -35,9 +34,8 @@ final class RecoveryMessages {
         static ReportRequest decode(byte[] payload) {
             try (JsonParser parser = MAPPER.createParser(payload)) {
                 String groupId = parser.readValueAs(String.class);
-                return parser.nextToken() == null
-                        ? new ReportRequest(groupId, Incarnations.UNKNOWN)
-                        : new ReportRequest(groupId, parser.readValueAs(Long.class));
+                parser.nextToken();
+                return new ReportRequest(groupId, parser.readValueAs(Long.class));
             } catch (IOException e) {
                 throw new UncheckedIOException("malformed ReportRequest", e);
             }

@@ -9,6 +9,7 @@ import io.fairbuzz.core.recovery.RecoveryRule;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.core.recovery.Stage;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,6 @@ final class ReplicaAdmission {
      * @param commitIndex see {@link ReplicaReport#commitIndex}
      * @param hasLostHistory see {@link ReplicatedStateMachine#hasLostHistory}
      * @param elapsedMillis the time since the replica's start
-     * @param beforeReset runs before a reset is stored or loaded
      */
     record Environment(
             String localNodeId,
@@ -46,7 +46,6 @@ final class ReplicaAdmission {
             BooleanSupplier hasLostHistory,
             LongSupplier elapsedMillis,
             Logger logger,
-            Runnable beforeReset,
             BiConsumer<String, Throwable> onFatalError) {}
 
     private final RaftControl node;
@@ -94,9 +93,6 @@ final class ReplicaAdmission {
         this.watermark = watermark;
         localNodeId = environment.localNodeId();
         initialMembers = environment.initialMembers();
-        if (!recoveryFile.getResets().isEmpty()) {
-            environment.beforeReset().run();
-        }
         rule = new RecoveryRule(localNodeId, initialMembers);
         // The library elects the only member of a group before any round.
         if (environment.groupFormed() && initialMembers.size() > 1) {
@@ -122,7 +118,7 @@ final class ReplicaAdmission {
                     && !watermark.isDiskBehind()
                     && token.isReachedBy(state.term(), state.lastLogPosition())) {
                 rule.addDiskProof(token.proof());
- tokenWitnesses = token.proof().witnesses();
+                tokenWitnesses = token.proof().witnesses();
             }
         }
         advanceToResetTerm();
@@ -150,7 +146,9 @@ final class ReplicaAdmission {
                 && !resets.getLast().survivors().contains(localNodeId)) {
             return false;
         }
-        return stage != Stage.COLLECTING && position.compareTo(survivingPosition) >= 0 && readRule(current -> current.canSupportCandidate(position));
+        return stage != Stage.COLLECTING
+                && position.compareTo(survivingPosition) >= 0
+                && readRule(current -> current.canSupportCandidate(position));
     }
 
     /** See {@link HistoryReset#skipsEntry}. */
@@ -238,6 +236,7 @@ final class ReplicaAdmission {
 
     ReplicaReport createReport() {
         RaftNode.RaftState state = node.readState();
+        long commitIndex = environment.commitIndex().getAsLong();
         return new ReplicaReport(
                 localNodeId,
                 state.term(),
@@ -252,9 +251,27 @@ final class ReplicaAdmission {
                         || (environment.hasLostHistory().getAsBoolean() && hasAppliedEarlierEntries()),
                 recoveryFile.getResets(),
                 watermark.getIncarnations(),
-                environment.commitIndex().getAsLong(),
+                commitIndex,
+                state.leader() == null
+                        ? listTermStarts(commitIndex, state.lastLogPosition().index())
+                        : List.of(),
                 readRule(RecoveryRule::getConfirmedProof) != null,
                 Map.copyOf(promisesByNode));
+    }
+
+    /** See {@link ReplicaReport#termStarts}. Finds each by a binary search. */
+    private List<LogPosition> listTermStarts(long firstIndex, long lastIndex) {
+        List<LogPosition> starts = new ArrayList<>();
+        for (long index = firstIndex; index <= lastIndex; index++) {
+            long term = node.getEntryTerm(index);
+            starts.add(new LogPosition(term, index));
+            for (long step = Long.highestOneBit(lastIndex - index); step > 0; step /= 2) {
+                if (index + step <= lastIndex && node.getEntryTerm(index + step) == term) {
+                    index += step;
+                }
+            }
+        }
+        return starts;
     }
 
     /** A replica that was admitted with only empty logs has no entry from before its start to apply. */
@@ -339,7 +356,6 @@ final class ReplicaAdmission {
 
     /** Requires that the node's lock has been held since {@code local} was created. */
     private void storeResets(List<HistoryReset> resets, ReplicaReport local) {
-        environment.beforeReset().run();
         writeOrHalt(() -> recoveryFile.addResets(resets));
         advanceToResetTerm();
         // A leader commits without that lock. The next start replays the log without the skipped entries.
@@ -480,7 +496,8 @@ final class ReplicaAdmission {
     List<String> listUninformedNodes() {
         if (!uninformedNodes.isEmpty()) {
             RaftNode.RaftState state = node.readState();
-            uninformedNodes.removeIf(nodeId -> !state.members().contains(nodeId) && !state.oldMembers().contains(nodeId));
+            uninformedNodes.removeIf(nodeId ->
+                    !state.members().contains(nodeId) && !state.oldMembers().contains(nodeId));
         }
         return uninformedNodes.stream().sorted().toList();
     }

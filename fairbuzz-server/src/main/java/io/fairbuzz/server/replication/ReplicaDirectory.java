@@ -52,11 +52,6 @@ public record ReplicaDirectory(Path path) {
         return path.resolve("commit-v1");
     }
 
-    /** Must precede a start if a release before 0.4.0, which leaves that file outdated, may have used the directory. */
-    public void deleteCommitFile() throws IOException {
-        Files.deleteIfExists(getCommitFile());
-    }
-
     Path getShutdownTokenFile() {
         return path.resolve("shutdown-v1");
     }

@@ -66,7 +66,6 @@ final class ReplicaRecovery {
                         stateMachine::hasLostHistory,
                         this::getElapsedMillis,
                         LOG,
-                        context.beforeReset(),
                         context.onFatalError()),
                 new MemberHistory(directory.getMembersFile()),
                 new RecoveryFile(directory.getRecoveryFile()),

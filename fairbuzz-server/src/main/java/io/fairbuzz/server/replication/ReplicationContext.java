@@ -18,5 +18,4 @@ record ReplicationContext(
         Executor blockingExecutor,
         CopyThrottle uploadThrottle,
         CopyThrottle downloadThrottle,
-        Runnable beforeReset,
         BiConsumer<String, Throwable> onFatalError) {}

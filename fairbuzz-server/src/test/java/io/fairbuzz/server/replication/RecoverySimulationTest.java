@@ -21,6 +21,9 @@ class RecoverySimulationTest {
 
         System.out.println(counters);
         assertThat(violationsBySeed).isEmpty();
+        if (SEED_COUNT >= 100) {
+            assertThat(counters).containsKeys("move completes", "confirm-disk succeeds", "recover resets the history");
+        }
     }
 
     private void runSeed(long seed) {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -473,7 +472,7 @@ class ReplicaRecoveryTest {
         String survivor = appendUnreplicatedEntry("unpublished:");
         group.killNodes("a", "b", "c");
         group.interceptor = null;
-        new ReplicaDirectory(group.getDirectory(survivor)).deleteCommitFile();
+        Files.deleteIfExists(new ReplicaDirectory(group.getDirectory(survivor)).getCommitFile());
         group.startNode(survivor, MEMBERS);
 
         group.declareLost(survivor, listOtherMembers(survivor));
@@ -577,36 +576,6 @@ class ReplicaRecoveryTest {
         group.startNode("c", MEMBERS);
 
         assertThat(group.readEntries("c")).containsExactly("question");
-    }
-
-    @Test
-    void resetListenerRunsBeforeTheResetIsStored() {
-        group.killNodes("a", "b");
-        TestGroup.Replica survivor = group.getReplica("c");
-        TestGroup.waitUntil("c has no leader", () -> survivor.log().getLeader() == null);
-        List<Integer> resetCounts = new CopyOnWriteArrayList<>();
-        ((RaftReplicationService) survivor.service())
-                .setResetListener(() -> resetCounts.add(((RaftReplica) survivor.log())
-                        .getRecovery()
-                        .getAdmission()
-                        .createReport()
-                        .resets()
-                        .size()));
-
-        group.declareLost("c", "a", "b");
-
-        assertThat(resetCounts).containsExactly(0);
-    }
-
-    @Test
-    void resetListenerRunsWhenAStoredResetIsLoaded() {
-        recoverSoleSurvivor();
-        group.killNodes("c");
-        group.notifiedResetNodeIds.clear();
-
-        group.startNode("c", MEMBERS);
-
-        assertThat(group.notifiedResetNodeIds).containsExactly("c");
     }
 
     /** Stops all nodes, and gives "a" its disk from a time when it was the only member. */

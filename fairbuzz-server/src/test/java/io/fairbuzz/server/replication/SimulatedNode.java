@@ -47,8 +47,10 @@ final class SimulatedNode {
                     values.put(type, value);
                 }
 
-@Override
-public void delete() { values.remove(type); }
+                @Override
+                public void delete() {
+                    values.remove(type);
+                }
             };
         }
     }

@@ -107,7 +107,9 @@ final class SimulatedOperator {
         List<String> runningNodes =
                 simulation.listReplicas().stream().map(other -> other.nodeId).toList();
         List<ReplicaReport> reports = replica.requestReports(runningNodes, replica.watermark.getIncarnation());
-        List<String> stoppedNodes = simulation.nodes.keySet().stream().filter(nodeId -> !runningNodes.contains(nodeId)).toList();
+        List<String> stoppedNodes = simulation.nodes.keySet().stream()
+                .filter(nodeId -> !runningNodes.contains(nodeId))
+                .toList();
         if ((reports.size() == runningNodes.size() || node.formerMachines.isEmpty())
                 && replica.admission.listAbsentWitnesses(reports, stoppedNodes).isEmpty()) {
             String evidence = replica.admission.findOldDiskEvidence(reports);
@@ -122,7 +124,10 @@ final class SimulatedOperator {
         return report.wiped()
                 || simulation.listReplicas().stream()
                         .map(other -> other.admission.createReport())
-                        .anyMatch(other -> !other.wiped() && report.hasEntriesDiscardedBy(other));
+                        .anyMatch(other -> !other.wiped()
+                                && (report.hasEntriesDiscardedBy(other)
+                                        || (report.lastLogPosition().compareTo(other.lastLogPosition()) > 0
+                                                && report.lacksCommittedEntryOf(other))));
     }
 
     /**

@@ -81,7 +81,6 @@ final class SimulatedReplica implements RaftControl {
                             () -> false,
                             () -> simulation.nowMillis - startMillis,
                             NOPLogger.NOP_LOGGER,
-                            () -> {},
                             SimulatedReplica::halt),
                     new MemberHistory(disk.openValue(String[].class)),
                     recoveryFile,
@@ -130,7 +129,7 @@ final class SimulatedReplica implements RaftControl {
         } else {
             admission.finishRounds();
             watermark.renewLease();
- admission.markInformed(requestReports(admission.listUninformedNodes(), watermark.getIncarnation()));
+            admission.markInformed(requestReports(admission.listUninformedNodes(), watermark.getIncarnation()));
         }
         if (commitIndex > loadedCommitIndex && simulation.random.nextInt(3) == 0) {
             disk.commitPosition = getPosition(commitIndex);
@@ -452,6 +451,11 @@ final class SimulatedReplica implements RaftControl {
     @Override
     public LogPosition getLastLogPosition() {
         return getPosition(disk.log.size());
+    }
+
+    @Override
+    public long getEntryTerm(long index) {
+        return getPosition((int) index).term();
     }
 
     @Override

@@ -52,7 +52,6 @@ final class TestGroup implements AutoCloseable {
     }
 
     final List<String> fatalErrors = new CopyOnWriteArrayList<>();
-    final List<String> notifiedResetNodeIds = new CopyOnWriteArrayList<>();
 
     /** Takes a Raft request and its receiver's node ID, and returns the response, or null to send the request. */
     volatile BiFunction<String, Message, CompletableFuture<Message>> interceptor;
@@ -106,7 +105,6 @@ final class TestGroup implements AutoCloseable {
                     options,
                     meters,
                     (message, cause) -> fatalErrors.add(message + ": " + cause));
-            service.setResetListener(() -> notifiedResetNodeIds.add(nodeId));
             RecordingStateMachine stateMachine = new RecordingStateMachine();
             addresses.put(nodeId, transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
             ReplicatedLog log = service.startGroup("test", getDirectory(nodeId), initialMembers, stateMachine);
@@ -166,13 +164,14 @@ final class TestGroup implements AutoCloseable {
     }
 
     List<DiskConfirmation.Outcome> confirmDisks(String... nodeIds) {
- return confirmDisks(List.of(), nodeIds);
-}
+        return confirmDisks(List.of(), nodeIds);
+    }
 
     List<DiskConfirmation.Outcome> confirmDisks(List<String> stoppedNodes, String... nodeIds) {
         return DiskConfirmation.confirmDisks(
                 getReplica(nodeIds[0]).transport,
-                Stream.of(nodeIds).map(addresses::get).toList(), stoppedNodes);
+                Stream.of(nodeIds).map(addresses::get).toList(),
+                stoppedNodes);
     }
 
     /** Makes {@code targetName} a copy of the directory {@code sourceName}, or removes it if there is no source. */
