@@ -60,7 +60,9 @@ public final class ShardMonitor {
     private final SequencedMap<PlayerWait<?>, Long> resetTimesByPlayer = new LinkedHashMap<>();
     /** Those of them who are not yet members of a mass reset. */
     private final SequencedSet<PlayerWait<?>> unmarkedResets = new LinkedHashSet<>();
-    /** The players who have had no connection since a node fault. */
+    /** The players without a connection whose timeout runs. */
+    private final Set<PlayerWait<?>> disconnectedPlayers = new HashSet<>();
+    /** Those of them who were lost with a node. */
     private final Set<PlayerWait<?>> missingPlayers = new HashSet<>();
 
     private final boolean followsDeparture;
@@ -129,7 +131,7 @@ public final class ShardMonitor {
     /** Call when the seat of {@code wait} is released, so that its player cannot count twice toward an alarm. */
     public void removePlayer(PlayerWait<?> wait) {
         withdrawReset(wait);
-        setMissing(wait, false);
+        setDisconnected(wait, false);
     }
 
     /** Records the time since the last call on the clocks. {@code streams} omits the stalled ones. */
@@ -176,7 +178,7 @@ public final class ShardMonitor {
         connectionCount++;
         standbyJoinCount += connection.joinedAsStandby ? 1 : 0;
         returnedCount += !replayed && (connection.standby || missingPlayers.contains(wait)) ? 1 : 0;
-        setMissing(wait, false);
+        setDisconnected(wait, false);
     }
 
     void recordDetach(ConnectionState connection) {
@@ -232,8 +234,13 @@ public final class ShardMonitor {
         return Math.max(Math.max(alarmAt, nodeFaultAt), peerUnresponsiveAt);
     }
 
-    void setMissing(PlayerWait<?> wait, boolean missing) {
-        if (missing) {
+    void setDisconnected(PlayerWait<?> wait, boolean disconnected) {
+        if (disconnected) {
+            disconnectedPlayers.add(wait);
+        } else if (!disconnectedPlayers.isEmpty()) {
+            disconnectedPlayers.remove(wait);
+        }
+        if (disconnected && wait.cause == PlayerWait.Cause.NODE_FAULT) {
             missingPlayers.add(wait);
         } else if (!missingPlayers.isEmpty()) {
             missingPlayers.remove(wait);
@@ -283,7 +290,7 @@ public final class ShardMonitor {
                 && lastLostPlayerAt > now - 2 * Timeouts.RECONNECT_ALLOWANCE_MICROS) {
             replicasStalledAt = now;
         }
-        if (replicasStalledAt > now - Timeouts.WALL_TIME_LIMIT_MICROS) {
+        if (replicasStalledAt > now - Timeouts.WALL_TIME_LIMIT_MICROS && !disconnectedPlayers.isEmpty()) {
             clock.recordDisturbance(checkedAt, now);
         }
     }

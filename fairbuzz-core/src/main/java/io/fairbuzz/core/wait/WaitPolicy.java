@@ -219,12 +219,7 @@ public final class WaitPolicy {
             delayMicros = computeCheckDelay(wait, computeReconnectMicros(wait, maxPresumedMicros, now), now);
             wait.running = delayMicros > 0;
         }
-        monitor.setMissing(
-                wait,
-                wait.running
-                        && wait.cause == Cause.NODE_FAULT
-                        && wait.connections.isEmpty()
-                        && !isUnreachable(wait, 0));
+        monitor.setDisconnected(wait, wait.running && wait.connections.isEmpty() && !isUnreachable(wait, 0));
         return wait.running ? now + delayMicros : Timeouts.NEVER;
     }
 

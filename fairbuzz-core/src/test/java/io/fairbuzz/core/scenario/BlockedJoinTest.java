@@ -265,6 +265,18 @@ class BlockedJoinTest {
     }
 
     @Test
+    void stallOfEveryReplicaStopsNoWaitOnceEveryPlayerHasAConnection() {
+        stallEveryReplica(20_000);
+        for (String playerId : List.of("fastest", "other", "neighbor")) {
+            shard.joinPlayer(shard.gatewayA, playerId);
+        }
+        shard.joinPlayer(shard.gatewayA, "fastest").silent = true;
+        shard.advanceMillis(25_000);
+
+        assertThat(shard.getJudgedRuling(1)).isNotNull();
+    }
+
+    @Test
     void clientOfAReplicaEndsTheStall() {
         stallEveryReplica(30_000);
         shard.joinSpectators(shard.gatewayB, 1);
