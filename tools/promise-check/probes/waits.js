@@ -12,6 +12,7 @@ const DEADLINE_MS = WINDOW_MS + SHORT_ALLOWANCE.max_link_delay_ms;
 const RECONNECT_ALLOWANCE_MS = getReconnectAllowanceMs(SHORT_ALLOWANCE);
 /** A reloading page need not notice a silence first, but must load. */
 const RELOAD_MS = RECONNECT_ALLOWANCE_MS - 900;
+const SESSION_END_MS = 2 * SHORT_ALLOWANCE.min_allowance_ms;
 const MAX_SERVICE_LAG_MS = 1500;
 
 /**
@@ -42,8 +43,8 @@ async function expectDuration(cluster, minMs, maxMs, playQuestion) {
 
 /** @type {import('./game.js').ClusterProbes} */
 export const WAIT_PROBES = {
-  'an ended session is awaited until its ordinary deadline': (cluster) =>
-    expectDuration(cluster, DEADLINE_MS, DEADLINE_MS, (client) => client.closeSocket(4005)),
+  'an ended session is awaited for twice the minimum allowance': (cluster) =>
+    expectDuration(cluster, SESSION_END_MS, SESSION_END_MS, (client) => client.closeSocket(4005)),
 
   'a close that a page or a proxy may have sent is awaited for one reload': (cluster) =>
     expectDuration(cluster, RELOAD_MS, RELOAD_MS, (client) => client.closeSocket(1001)),

@@ -167,8 +167,9 @@ final class PromptDelivery {
                 new ProbeEvidence(
                         prober.controlPings.getUsualRoundTripMicros(),
                         sole && provedUntil > acknowledgedAt ? provedUntil - acknowledgedAt : Durations.UNKNOWN),
-                kind == Kind.RESUMED,
-                clock.hasStoppedSince(sentEarliest) || pathUnproved,
+                // A hedge is no rejoin, but follows a disturbance of the player's main connection.
+                kind == Kind.RESUMED && !prober.isStandby(),
+                clock.hasStoppedSince(sentEarliest) || pathUnproved || prober.isStandby(),
                 sentEarliest - question.firstSentAt,
                 question.getFanOutDelayMicros(sentEarliest),
                 question.wasStalled());

@@ -63,6 +63,8 @@ class StandbyTest {
 
         assertThat(standby.frames)
                 .containsExactly("welcome", "prompt 1", "receipt 200", "ruling 1 winner=player RANKED");
+        assertThat(shard.getAnswer(1, "player").judged().evidence().reconnected())
+                .isFalse();
     }
 
     @Test
@@ -299,6 +301,19 @@ class StandbyTest {
         (standbyFirst ? standby : main).session.onPageUnloaded();
         shard.advanceMillis(5);
         (standbyFirst ? main : standby).session.onPageUnloaded();
+        openQuestionAndAnswer();
+
+        assertRulingAfter(1700);
+    }
+
+    @Test
+    void closedPageThatAnsweredNoControlPingIsAwaitedForTwoSeconds() {
+        main.session.onClosed(true);
+        TestConnection page = new TestConnection(shard);
+        page.answersControlPings = false;
+        page.session = shard.gatewayA.core.joinPlayer(page, ShardFixture.ROOM, "page", "session-1");
+        shard.advanceMillis(1000);
+        page.session.onPlannedClose(false);
         openQuestionAndAnswer();
 
         assertRulingAfter(1700);
