@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * The rooms, closed questions and feed of one shard. One thread writes, and any may read. The cost of a read does not depend on the size of the room.
  */
 public final class Archive {
-    /** The version of the keys and values, which each backup page records. Version 3 only adds keys and optional fields. */
-    public static final int FORMAT_VERSION = 3;
+    /** The highest version of the live state that this release reads. */
+    private static final int FORMAT_VERSION = 3;
 
-    /** Release 0.2.0 installs this release's snapshots during a rolling upgrade, and format 3 did not change this value's layout. */
+    /** The layout of the live state is unchanged since stored format 2. */
     private static final int LIVE_STATE_VERSION = 2;
 
     private static final int PAGES_PER_STEP = 4;
