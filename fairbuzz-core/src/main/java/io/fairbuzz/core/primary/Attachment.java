@@ -26,6 +26,9 @@ final class Attachment extends ConnectionState {
     /** Whether this is the first connection of its session, as after a reload. */
     boolean startsSession;
 
+    /** Whether this standby became a main connection after its welcome on this stream. */
+    boolean promotedAfterWelcome;
+
     boolean tokenExpired;
 
     /** The revision of the last media announcement whose files the client has, or 0. */
