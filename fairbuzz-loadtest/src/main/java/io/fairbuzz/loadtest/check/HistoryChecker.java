@@ -30,7 +30,7 @@ public final class HistoryChecker {
             findings.addCount(player.link, Findings.Counter.RECONNECTIONS, Math.max(0, player.connectionCount - 1));
             findings.addCount(player.link, Findings.Counter.STANDBY_DIALS, player.standbyDialCount);
             findings.addCount(player.link, Findings.Counter.STANDBY_PROMOTIONS, player.standbyPromotionCount);
-            findings.addCount(player.link, Findings.Counter.DEPARTURES, player.departureCount);
+            findings.addCount(player.link, Findings.Counter.DEPARTURES, player.departures.size());
             findings.addCount(player.link, Findings.Counter.SEATS_REFUSED, Math.min(1, player.seatRefusalCount));
             findings.addCount(player.link, Findings.Counter.POSTPONED_HEDGES, player.postponedHedgeCount);
         }

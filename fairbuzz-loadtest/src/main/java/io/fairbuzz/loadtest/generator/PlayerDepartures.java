@@ -2,6 +2,7 @@ package io.fairbuzz.loadtest.generator;
 
 import io.fairbuzz.loadtest.history.Interruption;
 import io.fairbuzz.loadtest.history.Interruption.Cause;
+import io.fairbuzz.loadtest.history.PlayerRecord.AppliedDeparture;
 import io.fairbuzz.loadtest.workload.Departure;
 
 /**
@@ -38,8 +39,8 @@ final class PlayerDepartures {
         if (isInProgress || player.getRecord().welcomeReadAt == 0) {
             return;
         }
-        player.getRecord().departureCount++;
         long endAt = loop.getTimeMicros() + departure.durationMicros();
+        player.getRecord().departures.add(new AppliedDeparture(departure.kind(), loop.getTimeMicros(), endAt));
         switch (departure.kind()) {
             case CLOSE_PAGE -> {
                 player.endPlay();

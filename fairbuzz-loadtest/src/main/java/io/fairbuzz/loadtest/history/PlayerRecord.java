@@ -1,5 +1,6 @@
 package io.fairbuzz.loadtest.history;
 
+import io.fairbuzz.loadtest.workload.Departure;
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,8 +42,9 @@ public final class PlayerRecord {
     public int standbyDialCount;
     public int standbyPromotionCount;
 
-    /** The number of the workload's {@code departures} that were applied to this player. */
-    public int departureCount;
+    public record AppliedDeparture(Departure.Kind kind, long startAt, long endAt) {}
+
+    public List<AppliedDeparture> departures = new ArrayList<>(0);
 
     /** How often, from round 1 on, a due hedge was postponed because of the generator's own read backlog. */
     public int postponedHedgeCount;

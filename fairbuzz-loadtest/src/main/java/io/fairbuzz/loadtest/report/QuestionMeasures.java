@@ -94,7 +94,7 @@ final class QuestionMeasures {
         if (record != null
                 && record.writtenAt != 0
                 && record.promptDelayUs + record.uplinkDelayUs <= room.maxLinkDelayUs
-                && (player.departureCount == 0 || isTimely(record, firstRulingReadAt))) {
+                && (player.departures.isEmpty() || isTimely(record, firstRulingReadAt))) {
             oracleCloseAt = Math.max(oracleCloseAt, computeEarliestSendAt(player, record) + record.uplinkDelayUs);
             if (player.honesty == Honesty.HONEST) {
                 lastHonestInputAt = Math.max(lastHonestInputAt, record.inputAt);

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fairbuzz.loadtest.faults.FaultEvent;
+import io.fairbuzz.loadtest.history.PlayerRecord.AppliedDeparture;
 import io.fairbuzz.loadtest.history.RoomFixture;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.workload.Departure;
 import io.fairbuzz.loadtest.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -80,7 +82,7 @@ class ReportTest {
 
     @Test
     void inputAfterTheRulingByADepartedPlayerDoesNotShortenTheWait() throws IOException {
-        fixture.getPlayer("a").departureCount = 1;
+        fixture.getPlayer("a").departures.add(new AppliedDeparture(Departure.Kind.RELOAD, START_AT, START_AT));
         fixture.getRound("a").inputAt = START_AT + 2_000_000;
         fixture.getRound("a").writtenAt = START_AT + 2_450_000;
         JsonNode report = mergeWorkers("'rooms': 2", new RoomHistory(), START_AT);
