@@ -38,7 +38,8 @@ def find_round(player: Record, number: int) -> Record:
 def classify_player(player: Record, question: Record, closed_at: int) -> tuple[int, str] | None:
     """Returns the time and the kind of the event that kept the player from responding, if there was one."""
     record = find_round(player, question["round"])
-    if 0 < record.get("written_at", 0) <= closed_at or not 0 < player["welcome_read_at"] < closed_at:
+    was_seated = 0 < player["welcome_read_at"] < question["sent_at"] or record.get("displayed_at")
+    if 0 < record.get("written_at", 0) <= closed_at or not was_seated or record.get("prompt_ineligible"):
         return None
     link = "fiber" if player["link"] == "fiber" else "mobile"
     for departure in reversed(player.get("departures", [])):

@@ -6,9 +6,9 @@ import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -25,13 +25,13 @@ import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One WebSocket. Use it only on the event loop of its {@link WebSocketConnector}. */
 public final class WebSocketConnection extends ChannelInboundHandlerAdapter implements Connection {
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
-    private static final long MAX_KERNEL_TICK_MILLIS = 10;
     private static final long CLOSE_TIMEOUT_SECONDS = 5;
 
     private final WebSocketConnector connector;
@@ -73,19 +73,9 @@ public final class WebSocketConnection extends ChannelInboundHandlerAdapter impl
         return handshaker == null && !closed;
     }
 
-    /** Leaves the socket open and unread. */
-    public void stopReading() {
-        if (context != null) {
-            context.channel().config().setAutoRead(false);
-        }
-    }
-
-    /** Returns a lower bound on the time since the kernel last received data on this socket; 0 without epoll. */
-    public long measureInputAgeMicros() {
-        if (context == null || !(context.channel() instanceof EpollSocketChannel channel) || !channel.isOpen()) {
-            return 0;
-        }
-        return Math.max(0, channel.tcpInfo().lastDataRecv() - MAX_KERNEL_TICK_MILLIS) * 1000;
+    /** Requires a completed handshake. */
+    public Channel getChannel() {
+        return Objects.requireNonNull(context).channel();
     }
 
     /** Holds {@code message} until the next {@link #sendMessage}, so that both share one system call. */

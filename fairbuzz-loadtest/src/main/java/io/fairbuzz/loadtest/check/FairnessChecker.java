@@ -172,7 +172,7 @@ final class FairnessChecker {
     }
 
     private static long computeMaxGeneratorLagMicros(RoundRecord record) {
-        return Math.max(0, record.promptReadLagUs - record.promptBackdateUs) + record.writeLagUs;
+        return record.promptReadLagUs + record.writeLagUs;
     }
 
     private static boolean isUnderstated(PlayerRound round) {

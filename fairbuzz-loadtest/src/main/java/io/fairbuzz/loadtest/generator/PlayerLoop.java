@@ -3,20 +3,17 @@ package io.fairbuzz.loadtest.generator;
 import io.fairbuzz.client.player.EventLoopScheduler;
 import io.fairbuzz.client.player.Scheduler;
 import io.fairbuzz.client.player.WebSocketConnector;
-import io.fairbuzz.loadtest.baseline.SocketIoFraming;
+import io.fairbuzz.loadtest.socket.SocketPoller;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.channels.spi.SelectorProvider;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -37,30 +34,26 @@ final class PlayerLoop implements Scheduler {
     /** The number of initial joins in progress at once. */
     private static final int JOIN_WINDOW = 128;
 
+    private static final int MAX_HANDSHAKE_EVENTS_PER_POLL = 64;
     private static final long MIN_OVERLOAD_LAG_MICROS = 250_000;
     private static final long UNKNOWN_START_DELAY_MICROS = 86_400_000_000L;
 
-    private final ReadLagMonitor readLagMonitor = new ReadLagMonitor();
-    private final PollStrategy pollStrategy = new PollStrategy(readLagMonitor);
+    private final PollStrategy pollStrategy = new PollStrategy();
     private final EventLoop eventLoop;
     private final EventLoopScheduler timers;
-    private final WebSocketConnector connector;
+    private final SocketPoller poller;
     private final List<SimulatedPlayer> players = new ArrayList<>();
     private final Queue<SimulatedPlayer> pendingJoins = new ArrayDeque<>();
     private long startAt = RunClock.getTimeMicros() + UNKNOWN_START_DELAY_MICROS;
     private boolean hasStartTime;
 
     PlayerLoop(WorkerOptions options) throws SSLException {
-        IoHandlerFactory ioHandlers = Epoll.isAvailable()
-                ? EpollIoHandler.newFactory(PollStrategy.MAX_EVENTS_PER_POLL, () -> pollStrategy)
-                : NioIoHandler.newFactory(SelectorProvider.provider(), () -> pollStrategy);
+        IoHandlerFactory ioHandlers = EpollIoHandler.newFactory(MAX_HANDSHAKE_EVENTS_PER_POLL, () -> pollStrategy);
         this.eventLoop =
                 new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("players", true), ioHandlers).next();
         this.timers = new EventLoopScheduler(eventLoop, RunClock::getTimeMicros);
-        this.connector = new WebSocketConnector(eventLoop);
-        readLagMonitor.startMonitoring(eventLoop);
-        connector.setDecoder(new RulingCache());
-        connector.setPipelineCustomizer(SocketIoFraming::installIfRequired);
+        WebSocketConnector connector = new WebSocketConnector(eventLoop);
+        this.poller = new SocketPoller(connector, RunClock::getTimeMicros);
         Path certificatesFile = options.cluster().getTrustedCertificatesFile();
         if (certificatesFile != null) {
             connector.setSslContext(SslContextBuilder.forClient()
@@ -68,12 +61,17 @@ final class PlayerLoop implements Scheduler {
                     .build());
         }
         // One source address has about 28,000 ports for each node, and connect() slows down beyond half of them.
-        if (Epoll.isAvailable() && options.cluster().isOnLoopback()) {
+        if (options.cluster().isOnLoopback()) {
             connector
                     .getBootstrap()
                     .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
                     .localAddress(new InetSocketAddress("127.0.200." + (1 + options.workerIndex() % 254), 0));
         }
+        eventLoop.execute(() -> {
+            pollStrategy.setSocketReader(poller::readSockets);
+            scheduleWakeUp();
+        });
+        eventLoop.terminationFuture().addListener(_ -> poller.close());
     }
 
     @Override
@@ -83,7 +81,7 @@ final class PlayerLoop implements Scheduler {
 
     /** Returns the delay that this loop's backlog adds to a round trip, or 0 if the loop is not overloaded. */
     long getLocalLagMicros() {
-        long peakMicros = readLagMonitor.getRecentPeakMicros();
+        long peakMicros = poller.getPeakLagMicros();
         // The lag delays both the write of a frame and the read of its reply.
         return peakMicros < MIN_OVERLOAD_LAG_MICROS ? 0 : 2 * peakMicros;
     }
@@ -97,8 +95,8 @@ final class PlayerLoop implements Scheduler {
         return pollStrategy;
     }
 
-    WebSocketConnector getConnector() {
-        return connector;
+    SocketPoller getPoller() {
+        return poller;
     }
 
     /** Returns the start of round 1, which is far in the future until {@link #scheduleRounds} is called. */
@@ -117,8 +115,11 @@ final class PlayerLoop implements Scheduler {
         }
     }
 
-    ReadLagMonitor getReadLagMonitor() {
-        return readLagMonitor;
+    /** The loop polls its sockets whenever it wakes. */
+    private void scheduleWakeUp() {
+        long dueMicros =
+                (RunClock.getTimeMicros() / SocketPoller.POLL_INTERVAL_MICROS + 1) * SocketPoller.POLL_INTERVAL_MICROS;
+        timers.scheduleAt(dueMicros, this::scheduleWakeUp);
     }
 
     // The methods below may be called from any thread.

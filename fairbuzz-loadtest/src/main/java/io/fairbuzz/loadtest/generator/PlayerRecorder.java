@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** Records the frames of one player at the socket, before the injected downlink delay and after the uplink delay. */
 final class PlayerRecorder implements LinkObserver {
     private static final long INFLATE_RTT_MICROS = 700_000;
-    private static final long READ_BACKLOG_MICROS = 250_000;
+    private static final long READ_BACKLOG_MICROS = 100_000;
     private static final long MIN_RECORDED_DIAL_WAIT_MICROS = 250_000;
     private static final int MAX_AWAITED_SEAT_REFUSAL_COUNT = 10;
 
@@ -96,11 +96,6 @@ final class PlayerRecorder implements LinkObserver {
     }
 
     @Override
-    public boolean hasReadBacklog() {
-        return loop.getReadLagMonitor().computeReadLagMicros(RunClock.getTimeMicros()) > READ_BACKLOG_MICROS;
-    }
-
-    @Override
     public void scheduleDial(BooleanSupplier dial) {
         long dueAt = loop.getTimeMicros();
         loop.getPollStrategy().queueDial(() -> {
@@ -114,8 +109,8 @@ final class PlayerRecorder implements LinkObserver {
 
     @Override
     public void onRead(DelayedConnection connection, ServerMessage message, long delayMicros) {
-        long readAt = RunClock.getTimeMicros();
-        long readLagMicros = loop.getReadLagMonitor().computeReadLagMicros(readAt);
+        long readAt = connection.getArrivalMicros();
+        long readLagMicros = connection.getArrivalErrorMicros();
         recordStall(readAt, delayMicros);
         switch (message) {
             case ServerMessage.Welcome _ -> recordWelcome(readAt, readAt + delayMicros, connection);
@@ -124,8 +119,6 @@ final class PlayerRecorder implements LinkObserver {
                 if (record.promptReadAt == 0) {
                     record.promptReadAt = readAt;
                     record.promptReadLagUs = readLagMicros;
-                    record.promptBackdateUs = connection.getBackdateMicros();
-                    recordLoopStall(record, readAt);
                     record.promptDelayUs = delayMicros;
                 }
             }
@@ -140,7 +133,6 @@ final class PlayerRecorder implements LinkObserver {
                 RoundRecord record = player.getOrCreateRound(ruling.question());
                 if (record.rulingReadAt == 0) {
                     record.rulingReadLagUs = readLagMicros;
-                    recordLoopStall(record, readAt);
                     rulingListener.accept(ruling.question());
                 }
                 record.recordRuling(ruling, readAt, delayMicros);
@@ -180,15 +172,16 @@ final class PlayerRecorder implements LinkObserver {
     }
 
     /**
-     * A prompt costs the server one write and the generator a read and a write, so one of the two has to wait. On an
-     * overloaded loop pongs wait too, because a prompt that is read late gets its answer refused.
+     * A prompt costs the server one write and the generator a read and a write, so on a loop with a read backlog
+     * the write has to wait. On an overloaded loop pongs wait too, because a prompt that is read late delays its answer.
      */
     @Override
     public boolean tryDeferWrite(ClientMessage message, Runnable write) {
         if (player.honesty == Honesty.UNDER_REPORT) {
             return false; // See getWriteDelayMicros.
         }
-        boolean deferred = message instanceof ClientMessage.Displayed
+        boolean deferred = (message instanceof ClientMessage.Displayed
+                        && loop.getPoller().getReadLagMicros() > READ_BACKLOG_MICROS)
                 || (message instanceof ClientMessage.Pong && loop.getLocalLagMicros() > 0);
         if (deferred) {
             loop.getPollStrategy().deferWrite(write);
@@ -226,11 +219,6 @@ final class PlayerRecorder implements LinkObserver {
     /** Returns whether the run goes on without waiting for this player's seat. The player keeps trying. */
     boolean isSeatRefused() {
         return player.welcomeReadAt == 0 && player.seatRefusalCount >= MAX_AWAITED_SEAT_REFUSAL_COUNT;
-    }
-
-    private void recordLoopStall(RoundRecord record, long readAt) {
-        record.loopStallUs =
-                Math.max(record.loopStallUs, loop.getReadLagMonitor().computeStallMicros(readAt));
     }
 
     private void recordSubmission(int round, long dueAt, long delayMicros) {

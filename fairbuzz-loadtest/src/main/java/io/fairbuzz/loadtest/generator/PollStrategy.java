@@ -8,13 +8,10 @@ import java.util.function.BooleanSupplier;
 
 /** Polls the sockets of one event loop, and runs low-priority writes only while reads have no backlog. */
 final class PollStrategy implements SelectStrategy {
-    /** Bounds the time for which reads delay a due timer. */
-    static final int MAX_EVENTS_PER_POLL = 64;
-
     private static final int MAX_DEFERRED_WRITES_PER_POLL = 16;
 
     /**
-     * Far below {@link #MAX_EVENTS_PER_POLL}, so that started joins finish before more start. Otherwise, after an outage,
+     * Far below the number of reads in one poll, so that started joins finish before more start. Otherwise, after an outage,
      * all attempts share the thread evenly and all time out.
      */
     static final int MAX_DIALS_PER_POLL = 4;
@@ -23,11 +20,12 @@ final class PollStrategy implements SelectStrategy {
     private final Queue<Runnable> deferredWrites = new ArrayDeque<>();
 
     private final Queue<BooleanSupplier> pendingDials = new ArrayDeque<>();
-    private final ReadLagMonitor monitor;
+    private BooleanSupplier socketReader = () -> false;
     private boolean hasReadBacklog;
 
-    PollStrategy(ReadLagMonitor monitor) {
-        this.monitor = monitor;
+    /** {@code reader} reads some established sockets, and returns whether ready ones remain. */
+    void setSocketReader(BooleanSupplier reader) {
+        socketReader = reader;
     }
 
     void deferWrite(Runnable write) {
@@ -50,14 +48,8 @@ final class PollStrategy implements SelectStrategy {
             dialCount += pendingDials.remove().getAsBoolean() ? 1 : 0;
         }
 
-        long pollStartedAt = RunClock.getTimeMicros();
-        int eventCount = nonBlockingPoll.get();
-        hasReadBacklog = eventCount >= MAX_EVENTS_PER_POLL;
-        monitor.recordPoll(pollStartedAt, hasReadBacklog);
-        if (eventCount == 0 && writeCount == 0 && dialCount == 0 && deferredWrites.isEmpty() && !hasTasks) {
-            monitor.recordBlockingPoll();
-            return SELECT;
-        }
-        return eventCount;
+        hasReadBacklog = socketReader.getAsBoolean();
+        boolean hasWork = hasReadBacklog || dialCount > 0 || !deferredWrites.isEmpty() || hasTasks;
+        return hasWork ? nonBlockingPoll.get() : SELECT;
     }
 }

@@ -78,7 +78,7 @@ final class SimulatedPlayer implements PlayerListener, Connector {
             progress.rulingCount().increment();
         });
         this.network =
-                new PlayerNetwork(new DelayedConnector(loop.getConnector(), loop, this::drawOneWayMicros, recorder));
+                new PlayerNetwork(new DelayedConnector(loop.getPoller(), loop, this::drawOneWayMicros, recorder));
         this.departures = new PlayerDepartures(this, network, recorder, loop);
         this.ownClock = new DriftingClock(loop, RunClock.getTimeMicros(), traits.clockRate(), recorder::postponeHedge);
         this.session = createSession();
@@ -295,6 +295,10 @@ final class SimulatedPlayer implements PlayerListener, Connector {
 
     @Override
     public Connection openConnection(String url, Connection.Listener listener) {
+        if (departures.isLocked()) {
+            // A locked page runs no script. This dial is held until the unlock, which replaces it.
+            return dialEndpoint(url, listener);
+        }
         if (session.isConnected()) {
             // A move is no interruption.
             record.connectionCount++;

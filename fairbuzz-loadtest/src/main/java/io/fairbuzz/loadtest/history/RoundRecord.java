@@ -65,20 +65,14 @@ public final class RoundRecord {
     /** The generator's scheduling delay for the {@code displayed} frame. */
     public long displayedLagUs;
 
-    /** The generator's scheduling delay for the answer or the pass, accumulated since the prompt was read. */
+    /** The generator's scheduling delay for the answer or the pass, accumulated since the prompt's arrival. */
     public long writeLagUs;
 
-    /** An upper bound on how long the prompt waited in the generator's socket. */
+    /** An upper bound on how long before {@link #promptReadAt} the prompt arrived. */
     public long promptReadLagUs;
 
-    /** The part of the prompt's wait in the socket that counted toward its injected delay, and so toward {@link #writeLagUs}. */
-    public long promptBackdateUs;
-
-    /** An upper bound on how long the ruling waited in the generator's socket. */
+    /** An upper bound on how long before {@link #rulingReadAt} the ruling arrived. */
     public long rulingReadLagUs;
-
-    /** The longest time for which the generator's event loop did not run before it read the prompt or the ruling. */
-    public long loopStallUs;
 
     public @Nullable Long lowestCutoffUs;
 

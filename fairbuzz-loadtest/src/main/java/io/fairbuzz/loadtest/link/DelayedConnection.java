@@ -2,7 +2,7 @@ package io.fairbuzz.loadtest.link;
 
 import io.fairbuzz.client.player.Connection;
 import io.fairbuzz.client.player.Scheduler;
-import io.fairbuzz.client.player.WebSocketConnection;
+import io.fairbuzz.loadtest.socket.PolledSocket;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * A connection whose frames, control frames included, are delayed in FIFO order in each direction. Opening it costs three round trips: TCP, TLS and the upgrade. A simulated proxy between the link and the socket can stall or reset it.
  */
 public final class DelayedConnection implements Connection, Connection.Listener {
-    /** The kernel's tick count lags while the virtual CPU that keeps it is descheduled. */
-    private static final long BACKDATE_MARGIN_MICROS = 50_000;
-
     private final DelayedConnector link;
     private final Scheduler scheduler;
     private final Listener session;
@@ -29,7 +26,8 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     private long downlinkDueMicros = Long.MIN_VALUE;
     private long joinDelayMicros;
     private long peakSetupRttMicros;
-    private long backdateMicros;
+    private long arrivalMicros;
+    private long arrivalErrorMicros;
     private boolean socketOpen;
     private boolean welcomed;
     private boolean closed;
@@ -38,7 +36,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     /** The events that wait in the proxy, or null unless it is stalled. */
     private @Nullable List<Runnable> stalledEvents;
 
-    private long stalledUntilMicros;
+    private long stalledUntilMicros = Long.MIN_VALUE;
 
     DelayedConnection(DelayedConnector link, String endpoint, Listener session) {
         this.endpoint = endpoint;
@@ -61,9 +59,14 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         return endpoint;
     }
 
-    /** Returns how long before its read the injected delay of the latest frame began. */
-    public long getBackdateMicros() {
-        return backdateMicros;
+    /** Returns a time by which the latest frame had arrived. Its injected delay counts from then. */
+    public long getArrivalMicros() {
+        return arrivalMicros;
+    }
+
+    /** Returns by how much the latest frame may precede {@link #getArrivalMicros}. */
+    public long getArrivalErrorMicros() {
+        return arrivalErrorMicros;
     }
 
     /** Returns whether the connection has ended, or ends once its frames in flight are delivered. */
@@ -91,8 +94,8 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     /** Loses every frame in flight and every later event in both directions. The socket stays open and unread. */
     public void goSilent() {
         silent = true;
-        if (socket instanceof WebSocketConnection webSocket) {
-            webSocket.stopReading();
+        if (socket instanceof PolledSocket polled) {
+            polled.stopReading();
         }
     }
 
@@ -100,8 +103,8 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     public void closeSocket(int closeCode) {
         closed = true;
         socketOpen = false;
-        if (closeReason != null && socket instanceof WebSocketConnection webSocket) {
-            webSocket.close(closeCode, closeReason);
+        if (closeReason != null && socket instanceof PolledSocket polled) {
+            polled.close(closeCode, closeReason);
         } else if (socket != null) {
             socket.close(closeCode);
         }
@@ -129,6 +132,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         if (socket != null && !closed) {
             if (stalledEvents != null) {
                 stalledEvents.clear();
+                stalledUntilMicros = Long.MIN_VALUE;
                 stalledEvents = null;
             }
             closeSocket(ABNORMAL_CLOSURE);
@@ -177,7 +181,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
             return;
         }
         socketOpen = true;
-        scheduler.scheduleAt(scheduler.getTimeMicros() - measureBackdateMicros() + drawSetupRoundTrip(), () -> {
+        scheduler.scheduleAt(scheduler.getTimeMicros() + drawSetupRoundTrip(), () -> {
             if (socketOpen) {
                 downlinkDueMicros = Math.max(downlinkDueMicros, scheduler.getTimeMicros() + drawSetupRoundTrip());
                 scheduler.scheduleAt(downlinkDueMicros, session::onOpen);
@@ -187,30 +191,38 @@ public final class DelayedConnection implements Connection, Connection.Listener 
 
     @Override
     public void onControlPing(Runnable sendPong) {
+        handleControlPing(sendPong, readArrivalMicros());
+    }
+
+    private void handleControlPing(Runnable sendPong, long receivedMicros) {
         if (stalledEvents != null) {
-            stalledEvents.add(() -> onControlPing(sendPong));
+            stalledEvents.add(() -> handleControlPing(sendPong, receivedMicros));
         } else if (!silent && !closed) {
-            long deliveredMicros = advanceDownlink(scheduler.getTimeMicros() - measureBackdateMicros());
             scheduler.scheduleAt(
-                    deliveredMicros + link.observer().getControlHoldMicros(),
+                    advanceDownlink(Math.max(receivedMicros, stalledUntilMicros))
+                            + link.observer().getControlHoldMicros(),
                     () -> scheduler.scheduleAt(advanceUplink(scheduler.getTimeMicros()), () -> writePong(sendPong)));
         }
     }
 
     @Override
     public void onMessage(ServerMessage message) {
+        handleMessage(
+                message,
+                readArrivalMicros(),
+                socket instanceof PolledSocket polled ? polled.getArrivalErrorMicros() : 0);
+    }
+
+    private void handleMessage(ServerMessage message, long receivedMicros, long errorMicros) {
         if (stalledEvents != null) {
-            stalledEvents.add(() -> onMessage(message));
+            stalledEvents.add(() -> handleMessage(message, receivedMicros, errorMicros));
             return;
         }
         if (silent || closed) {
             return;
         }
-        // A ping is backdated too, because a prompt cannot overtake it.
-        backdateMicros = message instanceof ServerMessage.Prompt || message instanceof ServerMessage.Ping
-                ? measureBackdateMicros()
-                : 0;
-        long arrivalMicros = scheduler.getTimeMicros() - backdateMicros;
+        arrivalMicros = Math.max(receivedMicros, stalledUntilMicros);
+        arrivalErrorMicros = errorMicros;
         long dueMicros = advanceDownlink(arrivalMicros);
         if (message instanceof ServerMessage.Welcome) {
             welcomed = true;
@@ -279,8 +291,8 @@ public final class DelayedConnection implements Connection, Connection.Listener 
             stalledEvents.add(() -> writeMessage(message, delayMicros, false));
         } else if (socket != null && socketOpen && !silent) {
             link.observer().onWrite(message, delayMicros);
-            if (hasSuccessor && socket instanceof WebSocketConnection webSocket) {
-                webSocket.bufferMessage(message);
+            if (hasSuccessor && socket instanceof PolledSocket polled) {
+                polled.bufferMessage(message);
             } else {
                 socket.sendMessage(message);
             }
@@ -308,10 +320,9 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         }
     }
 
-    private long measureBackdateMicros() {
-        return link.observer().hasReadBacklog() && socket instanceof WebSocketConnection webSocket
-                ? Math.max(0, webSocket.measureInputAgeMicros() - BACKDATE_MARGIN_MICROS)
-                : 0;
+    private long readArrivalMicros() {
+        long nowMicros = scheduler.getTimeMicros();
+        return socket instanceof PolledSocket polled ? polled.getArrivalMicros(nowMicros) : nowMicros;
     }
 
     private long drawSetupRoundTrip() {

@@ -6,11 +6,6 @@ import java.util.function.BooleanSupplier;
 
 /** Sees frames at the socket end of a link. Each {@code delayMicros} includes the wait behind earlier frames. */
 public interface LinkObserver {
-    /** Returns whether frames are read so late that their wait in the socket should count toward the injected delay. */
-    default boolean hasReadBacklog() {
-        return false;
-    }
-
     /** Runs {@code dial} now or soon. It opens a socket, or returns false if it has none to open. */
     default void scheduleDial(BooleanSupplier dial) {
         var _ = dial.getAsBoolean();

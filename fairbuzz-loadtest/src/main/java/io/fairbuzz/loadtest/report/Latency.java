@@ -16,9 +16,9 @@ public enum Latency {
     PROMPT_LAG,
     /** From writing an answer to reading its reply. */
     RECEIPT_LAG,
-    /** How late the generator sent a question, an answer or a pass, or how long it stalled before a read. */
+    /** How late the generator sent a question, an answer or a pass. */
     GENERATOR_LAG,
-    /** How late the generator sent a display acknowledgement, which has the lowest priority. */
+    /** How late the generator sent a display acknowledgement. */
     GENERATOR_DISPLAY_LAG,
     /** An upper bound on the generator's share of {@link #PROMPT_LAG} by reading late. */
     GENERATOR_PROMPT_READ_LAG,

@@ -134,7 +134,7 @@ final class QuestionMeasures {
         }
         if (record.writtenAt != 0) {
             addSample(Latency.GENERATOR_DISPLAY_LAG, record.displayedLagUs);
-            addSample(Latency.GENERATOR_LAG, Math.max(record.writeLagUs, record.loopStallUs));
+            addSample(Latency.GENERATOR_LAG, record.writeLagUs);
             if (record.replyReadAt != 0) {
                 addSample(Latency.RECEIPT_LAG, record.replyReadAt - record.writtenAt);
             }

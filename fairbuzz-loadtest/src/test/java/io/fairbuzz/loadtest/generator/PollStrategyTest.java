@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class PollStrategyTest {
     @Test
     void pollsBetweenGroupsOfDialsAndSkipsAbandonedOnes() throws Exception {
-        PollStrategy strategy = new PollStrategy(new ReadLagMonitor());
+        PollStrategy strategy = new PollStrategy();
         List<String> sockets = new ArrayList<>();
         for (int index = 0; index <= PollStrategy.MAX_DIALS_PER_POLL; index++) {
             strategy.queueDial(() -> false);
