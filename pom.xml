@@ -237,7 +237,6 @@
           <java>
             <includes>
               <include>src/*/java/**/*.java</include>
-              <include>bench/floor/src/**/*.java</include>
             </includes>
             <palantirJavaFormat>
               <version>2.103.0</version>

@@ -1,7 +1,7 @@
 // Starts a baseline as one process for each CPU and describes it in a manifest for `fairbuzz load --cluster`.
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { mkdtemp, rm, writeFile } from 'node:fs/promises';
+import { writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 
@@ -11,24 +11,17 @@ const HOST = '127.0.0.1';
 
 /** @type {Record<string, string[]>} */
 export const BASELINE_COMMANDS = {
-  floor: [join(import.meta.dirname, 'floor/floor-server')],
-  c: [join(import.meta.dirname, 'c/epoll-server')],
   // A larger young generation keeps most scavenges out of a burst.
   'socket.io': [process.execPath, '--max-semi-space-size=64', join(import.meta.dirname, 'socket-io/server.mjs')],
 };
 
 /**
  * @param {string} name A key of BASELINE_COMMANDS.
- * @param {{address: string, ports: number[], dataDirectory: string, ring: {host: string, port: number}[]}} server
- *   `ring` has the first port of every server. The floor replicates to the two servers after its own.
+ * @param {string} address @param {number} port
  * @returns {string[]}
  */
-export function buildBaselineCommand(name, { address, ports, dataDirectory, ring }) {
-  const command = [...BASELINE_COMMANDS[name], address, String(ports), String(PING_INTERVAL_MS)];
-  if (name !== 'floor') return command;
-  const index = ring.findIndex(({ port }) => port === ports[0]);
-  const followers = [1, 2].map((offset) => ring[(index + offset) % ring.length]);
-  return [...command, dataDirectory, String(followers.map(({ host, port }) => `${host}:${port}`))];
+export function buildBaselineCommand(name, address, port) {
+  return [...BASELINE_COMMANDS[name], address, String(port), String(PING_INTERVAL_MS)];
 }
 
 /** @param {import("node:child_process").ChildProcess} child @param {string} httpUrl @returns {Promise<void>} */
@@ -48,11 +41,9 @@ async function waitUntilReady(child, httpUrl) {
  * @returns {Promise<{manifestPath: string, stopProcesses: () => Promise<void>}>}
  */
 export async function startBaseline(name, cpus, basePort, directory) {
-  const ring = cpus.map((_, index) => ({ host: HOST, port: basePort + 2 * index }));
-  const runDirectory = await mkdtemp(join(directory, 'data-'));
-  const servers = ring.map(({ port }, index) => {
-    const server = { address: HOST, ports: [port], dataDirectory: join(runDirectory, String(port)), ring };
-    const command = ['taskset', '-c', String(cpus[index]), ...buildBaselineCommand(name, server)];
+  const servers = cpus.map((cpu, index) => {
+    const port = basePort + 2 * index;
+    const command = ['taskset', '-c', String(cpu), ...buildBaselineCommand(name, HOST, port)];
     const child = spawn(command[0], command.slice(1), {
       stdio: 'inherit',
       env: { ...process.env, NODE_ENV: 'production' },
@@ -77,7 +68,6 @@ export async function startBaseline(name, cpus, basePort, directory) {
       process.off('exit', killProcesses);
       killProcesses();
       await Promise.all(servers.map(({ exited }) => exited));
-      await rm(runDirectory, { recursive: true });
     },
   };
 }

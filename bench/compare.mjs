@@ -15,7 +15,7 @@ const USAGE = `usage: bench/compare --workload FILE --server-cpus LIST --output 
   --nodes N              Fairbuzz nodes (default: one for every two server CPUs, at least 3)
   --repeats N            runs of each system (default 3)
   --base-port P          first server port (default 7400)
-  --systems LIST         default fairbuzz,floor,c,socket.io; NAME=PATH adds another checkout's bin/fairbuzz`;
+  --systems LIST         default fairbuzz,socket.io; NAME=PATH adds another checkout's bin/fairbuzz`;
 
 /** @param {string} list @returns {number[]} */
 function parseCpuList(list) {
@@ -38,7 +38,7 @@ async function parseOptions() {
       nodes: { type: 'string' },
       repeats: { type: 'string', default: '3' },
       'base-port': { type: 'string', default: '7400' },
-      systems: { type: 'string', default: 'fairbuzz,floor,c,socket.io' },
+      systems: { type: 'string', default: 'fairbuzz,socket.io' },
       help: { type: 'boolean' },
     },
   });

@@ -63,7 +63,7 @@ def collect_samples(directory: Path, round_number: int | None) -> dict[str, list
             if not wait or round_number not in (None, question["round"]):
                 continue
             read_times = [find_round(player, question["round"]).get("ruling_read_at") for player in room["players"]]
-            closed_at = min(filter(None, read_times))
+            closed_at: int = min(filter(None, read_times))
             events = filter(None, (classify_player(player, question, closed_at) for player in room["players"]))
             event_at, cause = max(events, default=(question["sent_at"], "nobody missing"))
             description = (f"{room['primary']} round {question['round']}: {cause} at "

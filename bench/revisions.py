@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Compares git revisions by the CPU time and wake-ups of each kind of thread, on one Linux machine.
 
-A VARIANT is floor, c, or REVISION[,tls][,set=KEY=VALUE]...[,jvm=OPTION]... The variants run alternately, each as one
+A VARIANT is REVISION[,tls][,set=KEY=VALUE]...[,jvm=OPTION]... The variants run alternately, each as one
 cluster on loopback. The exit code is 1 if a run fails.
 """
 import argparse
@@ -18,7 +18,6 @@ from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 MACHINES_COMMAND = str(ROOT_DIRECTORY / "bench/machines")
-BASELINES = ["floor", "c"]
 
 # The title, phase and field index of each table.
 MEASURES = [("Burst CPU, ms", "burst", 0), ("Burst wake-ups", "burst", 2),
@@ -53,9 +52,6 @@ def build_revision(revision: str) -> Path:
 
 
 def build_variant(text: str) -> Variant:
-    if text in BASELINES:
-        subprocess.run(["make", "-sC", ROOT_DIRECTORY / "bench" / text], check=True)
-        return Variant(text, [f"--system={text}"])
     variant = Variant(text)
     revision, *options = text.split(",")
     for option in options:
@@ -69,19 +65,17 @@ def build_variant(text: str) -> Variant:
     return variant
 
 
-def write_workload(path: Path, variant: Variant, arguments: argparse.Namespace) -> None:
+def write_workload(path: Path, arguments: argparse.Namespace) -> None:
     workload = json.loads(arguments.workload.read_text())
     room_count = max(1, workload["rooms"] * arguments.players // workload["players"])
     workload.update(rooms=room_count, players=arguments.players, rounds=arguments.rounds, round_interval_ms=8000)
-    if variant.name in BASELINES:
-        workload.get("behaviors", {}).pop("under_report", None)  # A baseline flags nothing.
     path.write_text(json.dumps(workload))
 
 
 def run_variant(variant: Variant, directory: Path, arguments: argparse.Namespace) -> Usage:
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    write_workload(directory / "workload.json", variant, arguments)
+    write_workload(directory / "workload.json", arguments)
     *servers, generator = (f"127.0.0.{2 + index}" for index in range(arguments.servers + 1))
     subprocess.run([MACHINES_COMMAND, "prepare", directory, f"--workload={directory}/workload.json",
                     f"--servers={','.join(servers)}", f"--generators={generator}", f"--workers={arguments.workers}",

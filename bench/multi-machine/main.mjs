@@ -8,9 +8,9 @@ import { runHost } from './run.mjs';
 
 const USAGE = `usage:
   bench/machines prepare DIR --workload FILE --servers HOST,... --generators HOST,... [options]
-    --system NAME            fairbuzz (default), floor, c or socket.io
+    --system NAME            fairbuzz (default) or socket.io
     --tls                    Fairbuzz terminates client TLS
-    --processes N            server processes on each machine, or event loops of the floor (default: 1 for Fairbuzz, otherwise 2)
+    --processes N            server processes on each machine (default: 1 for Fairbuzz, otherwise 2)
     --workers N              load workers on each generator machine (default 1)
     --rounds N               replaces the workload's number of rounds
     --kill ROUND:OFFSET_MS   kills the nodes of the last server, and restarts them 10 s later

@@ -48,15 +48,7 @@ async function buildCommands(plan, host, dataDirectory) {
     );
   }
   const { address } = await lookup(host, 4);
-  const ring = listProcesses(plan).slice(0, plan.servers.length);
-  // The floor's event loops share one process and one log.
-  const groups = plan.system === 'floor' ? [processes] : processes.map((server) => [server]);
-  return new Map(
-    groups.map((group) => [
-      group[0].nodeId,
-      buildBaselineCommand(plan.system, { address, ports: group.map(({ port }) => port), dataDirectory, ring }),
-    ]),
-  );
+  return new Map(processes.map(({ nodeId, port }) => [nodeId, buildBaselineCommand(plan.system, address, port)]));
 }
 
 /** @param {Plan} plan @param {string} nodeId @param {string} path @returns {Promise<string | null>} Null on failure. */
