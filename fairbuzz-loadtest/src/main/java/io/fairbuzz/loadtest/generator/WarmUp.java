@@ -5,8 +5,6 @@ import io.fairbuzz.loadtest.workload.Population;
 import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.loadtest.workload.WorkloadFile;
 import java.io.IOException;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,8 +17,6 @@ final class WarmUp {
     private static final int MAX_PLAYER_COUNT = 1000;
     private static final int MAX_ROUND_COUNT = 40;
     private static final long JOIN_TIMEOUT_MICROS = 30_000_000;
-    private static final int MAX_COMPILER_WAIT_SECONDS = 15;
-    private static final long IDLE_COMPILER_MILLIS_PER_SECOND = 50;
 
     private WarmUp() {}
 
@@ -46,19 +42,7 @@ final class WarmUp {
             worker.joinPlayers(RunClock.getTimeMicros() + JOIN_TIMEOUT_MICROS);
             worker.playRounds(RunClock.getTimeMicros());
         }
-        waitUntilCompilerIsIdle();
-    }
-
-    /** On a busy machine the compiler's queue outlasts the rounds, and the joins. */
-    static void waitUntilCompilerIsIdle() throws InterruptedException {
-        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        for (int second = 0; second < MAX_COMPILER_WAIT_SECONDS; second++) {
-            long previousMillis = compiler.getTotalCompilationTime();
-            Thread.sleep(1000);
-            if (compiler.getTotalCompilationTime() - previousMillis < IDLE_COMPILER_MILLIS_PER_SECOND) {
-                return;
-            }
-        }
+        CompilerControl.waitUntilIdle();
     }
 
     /** Takes the branches of every behavior, because a branch that is first taken later discards compiled code. */

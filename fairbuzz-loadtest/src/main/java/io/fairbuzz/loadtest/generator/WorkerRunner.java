@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fairbuzz.loadtest.check.Findings;
 import io.fairbuzz.loadtest.faults.ProxyFault;
 import io.fairbuzz.loadtest.generator.WorkerMessage.Phase;
+import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import io.fairbuzz.protocol.host.HostJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -111,7 +113,8 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
             throw new IOException("only " + worker.getProgress().joinCount() + " players of worker "
                     + options.workerIndex() + " joined within " + JOIN_TIMEOUT_SECONDS + " s");
         }
-        WarmUp.waitUntilCompilerIsIdle();
+        CompilerControl.waitUntilIdle();
+        CompilerControl.suspendOptimization();
         if (!options.loopCpus().isEmpty()) {
             // Compilations must not preempt the pinned event loops.
             ThreadPriorities.setNiceValue(
@@ -130,8 +133,10 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
     }
 
     private Findings writeResults(Worker worker, long startAt) throws IOException, InterruptedException {
+        List<RoomHistory> history = worker.collectHistory();
+        CompilerControl.resumeOptimization();
         return new OutputDirectory(outputDirectory, options.workload(), options.workerCount())
-                .writeWorkerResults(options.workerIndex(), startAt, worker.collectHistory())
+                .writeWorkerResults(options.workerIndex(), startAt, history)
                 .findings;
     }
 }
