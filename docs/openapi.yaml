@@ -475,7 +475,7 @@ paths:
       responses:
         "201":
           description: The checkpoint.
-          content: {application/json: {schema: {type: object, properties: {checkpoint_id: {type: integer, format: int64}}}}}
+          content: {application/json: {schema: {type: object, required: [checkpoint_id], properties: {checkpoint_id: {type: integer, format: int64}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/cluster/shards/{shard}/backup:
     parameters:
@@ -484,7 +484,7 @@ paths:
       operationId: exportBackupPage
       summary: Export a page of a checkpoint, for `fairbuzz backup`
       parameters:
-        - {name: checkpoint_id, in: query, required: true, schema: {type: integer, format: int64}}
+        - {name: checkpoint_id, in: query, description: A request without it gets 400., schema: {type: integer, format: int64}}
         - {name: after, in: query, description: "The previous page's last key, in hex.", schema: {type: string}}
       responses:
         "200":
