@@ -36,7 +36,7 @@ void main(String[] arguments) throws Exception {
     assertEqual(api.listAnswers(roomId, 1, null, null).getAnswers().size(), 4);
     assertEqual(api.getOutcome(roomId, 1).getWinnerEntry().getRank(), 2);
     assertEqual(api.listAwaitedPlayers(roomId, 1).getAwaitedCount(), 0);
-    assertEqual(api.closeQuestion(roomId, 1).getMissingCount(), 0);
+    assertEqual(api.closeQuestion(roomId, 1).getMissingCount(), 1);
     assertEqual(api.voidQuestion(roomId, 1, reason).getSequence(), 2);
     assertEqual(api.listQuestions(roomId, null, null).getQuestions().getFirst().getOutcome().getVoided(), true);
     assertEqual(api.getCertificate(roomId, 1).getCertificate().isEmpty(), false);

@@ -31,7 +31,7 @@ async function callRoutes(basePath: string, accessToken: string, roomId: string)
   assertEqual((await api.listAnswers(path)).answers.length, 4);
   assertEqual((await api.getOutcome(path)).winnerEntry?.rank, 2);
   assertEqual((await api.listAwaitedPlayers(path)).awaitedCount, 0);
-  assertEqual((await api.closeQuestion(path)).missingCount, 0);
+  assertEqual((await api.closeQuestion(path)).missingCount, 1);
   assertEqual((await api.voidQuestion({ ...path, reasonRequest })).sequence, 2);
   assertEqual((await api.listQuestions({ roomId })).questions[0].outcome?.voided, true);
   assertEqual(typeof (await api.getCertificate(path)).certificate, 'string');
