@@ -90,7 +90,9 @@ class StorageScaleIT {
 
         @Override
         public void scan(KeyRange range, Predicate<StoredValue> visitor) {
-            throw new UnsupportedOperationException();
+            if (!rooms.isEmpty()) {
+                throw new UnsupportedOperationException("only the empty store can be scanned");
+            }
         }
 
         void sendPageIfFull(AdminClient admin, int shard) {
