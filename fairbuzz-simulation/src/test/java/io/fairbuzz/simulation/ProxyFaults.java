@@ -7,6 +7,9 @@ import java.util.List;
 
 /** Stalls or resets client connections. What is no {@link ServiceFaults service fault} is recorded as link delay. */
 final class ProxyFaults {
+    /** The presumed 40 s, less one connection attempt. */
+    private static final long MAX_PRESUMED_OUTAGE_MICROS = 32_000_000;
+
     private ProxyFaults() {}
 
     static void injectFault(Fault fault, Simulator simulator) {
@@ -32,9 +35,23 @@ final class ProxyFaults {
                 hitSockets.forEach(socket -> resetSocket(socket, fault, share, closeCode));
             } else if (probability == 1) {
                 node.proxyStall.extendStall(direction, fault.endedAt());
+                recordLongStallOfLastClient(node.cluster, fault);
             } else {
                 hitSockets.forEach(socket -> stallSocket(socket, fault, direction));
             }
+        }
+    }
+
+    /** The silence of the only client may be its departure, so an outage is presumed for a limited time. A longer one is link delay. */
+    private static void recordLongStallOfLastClient(Cluster cluster, Fault fault) {
+        List<PlayerRecorder> players = cluster.nodes.stream()
+                .flatMap(node -> node.process.sockets.stream())
+                .map(socket -> socket.client.player)
+                .distinct()
+                .toList();
+        if (players.size() == 1 && fault.endedAt() - fault.startedAt() > MAX_PRESUMED_OUTAGE_MICROS) {
+            players.getFirst()
+                    .recordProxyStall(fault.startedAt(), fault.endedAt() + ClientSocket.MAX_RETRANSMIT_MICROS);
         }
     }
 
