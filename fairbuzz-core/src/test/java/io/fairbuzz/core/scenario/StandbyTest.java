@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RoomSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -208,6 +209,23 @@ class StandbyTest {
         shard.advanceMillis(200);
 
         assertWinOn(rejoined);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"25, true", "100, false"})
+    void alarmComparesTheConnectionsThatWereProbed(int connectionsPerStall, boolean expectsAlarm) {
+        List<TestConnection> mains = new ArrayList<>();
+        for (int index = 0; index < 1000; index++) {
+            mains.add(shard.joinPlayer(shard.gatewayA, "idle" + index));
+            shard.joinStandby(shard.gatewayA, "idle" + index);
+        }
+        shard.advanceMillis(5000);
+        for (int index = 0; index < mains.size(); index += connectionsPerStall) {
+            mains.get(index).silent = true;
+        }
+        shard.advanceMillis(2300);
+
+        assertThat(shard.gatewayA.silenceMonitor.getReception().isAlarm()).isEqualTo(expectsAlarm);
     }
 
     @Test
