@@ -41,13 +41,6 @@ final class TimingReporter {
         }
     }
 
-    /** Call before the detach, whose timeout depends on the round trip. {@code maxMicros} stands in for a control pong. */
-    void reportMissingRoundTrip(long maxMicros) {
-        if (reportedRoundTripMicros == 0) {
-            stream.sendMessage(new GatewayMessage.ReportRoundTrip(handle, Math.max(1, maxMicros)));
-        }
-    }
-
     /** Call before the detach. {@code delivery} is the connection's last prompt. */
     void reportDisplay(@Nullable PromptDelivery delivery, long now) {
         if (delivery != null && delivery.displayed && !delivery.question.closed) {

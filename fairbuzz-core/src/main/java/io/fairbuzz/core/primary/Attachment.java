@@ -33,6 +33,8 @@ final class Attachment extends ConnectionState {
 
     /** The revision of the last media announcement whose files the client has, or 0. */
     int loadedMediaRevision;
+    /** The shortest recent round trip that the gateway has reported, or {@link Long#MAX_VALUE}. */
+    long roundTripMicros = Long.MAX_VALUE;
 
     Attachment(GatewayStream stream, GatewayMessage.Join join, boolean standby) {
         super(standby, join.away());

@@ -277,6 +277,17 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /**
+     * Precedes a {@link Detach}, and states the shortest round trip to the client's script. A proxy may answer the control pings
+     * of {@link ReportRoundTrip} itself. Needs protocol version 5.
+     */
+    record ReportScriptRoundTrip(int handle, long roundTripMicros) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(133).writeNumber(handle).writeNumber(roundTripMicros);
+        }
+    }
+
     static GatewayMessage read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> Join.read(reader, Durations.UNKNOWN, RemoteReading.NONE, 0);
@@ -310,6 +321,7 @@ public sealed interface GatewayMessage extends Encodable {
             case 132 ->
                 new ReportLiveness(
                         reader.readInt(), reader.readEnum(Liveness.values()), reader.readInt(), reader.readInt());
+            case 133 -> new ReportScriptRoundTrip(reader.readInt(), reader.readLong());
             default -> throw reader.createTagError(GatewayMessage.class);
         };
     }

@@ -28,8 +28,8 @@ public class ConnectionState {
 
     public final boolean joinedAsStandby;
     public CloseCause closeCause = CloseCause.RESET;
-    /** The shortest recent round trip, or {@link Long#MAX_VALUE}. */
-    public long roundTripMicros = Long.MAX_VALUE;
+    /** The shortest round trip to the client's script, which is reported at the close. */
+    public long scriptRoundTripMicros = Timeouts.SLOW_LINK_MICROS;
 
     boolean standby;
     /** Whether the page's script has stopped although its path works. */
@@ -49,9 +49,5 @@ public class ConnectionState {
 
     public final boolean isStandby() {
         return standby;
-    }
-
-    long getRoundTripMicros() {
-        return roundTripMicros == Long.MAX_VALUE ? Timeouts.SLOW_LINK_MICROS : roundTripMicros;
     }
 }

@@ -280,7 +280,7 @@ public final class WaitPolicy {
     private long selectTimeoutMicros(PlayerWait<?> wait, ConnectionState connection, long now) {
         long reloadMicros = Timeouts.RELOAD_MICROS + extensionMicros;
         long shortMicros = Math.min(
-                2 * settings.minAllowanceMicros() + RELOAD_ROUND_TRIP_COUNT * connection.getRoundTripMicros(),
+                2 * settings.minAllowanceMicros() + RELOAD_ROUND_TRIP_COUNT * connection.scriptRoundTripMicros,
                 reloadMicros);
         return switch (connection.closeCause) {
             case SESSION_END -> shortMicros;

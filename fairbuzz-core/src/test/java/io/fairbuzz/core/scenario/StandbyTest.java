@@ -324,17 +324,19 @@ class StandbyTest {
         assertRulingAfter(1700);
     }
 
-    @Test
-    void closedPageThatAnsweredNoControlPingIsAwaitedForTwoSeconds() {
+    @ParameterizedTest
+    @CsvSource({"0, 1700", "900, 7000"})
+    void closedPageIsAwaitedForItsOwnRoundTripsAlthoughAProxyAnswersControlPings(
+            int roundTripMillis, int expectedMillis) {
         main.session.onClosed(true);
         TestConnection page = new TestConnection(shard);
-        page.answersControlPings = false;
+        page.scriptDelayMillis = roundTripMillis;
         page.session = shard.gatewayA.core.joinPlayer(page, ShardFixture.ROOM, "page", "session-1");
         shard.advanceMillis(1000);
         page.session.onPlannedClose(false);
         openQuestionAndAnswer();
 
-        assertRulingAfter(1700);
+        assertRulingAfter(expectedMillis);
     }
 
     @Test
