@@ -56,12 +56,15 @@ final class BulkOpeningRoutes {
         Map<Integer, List<QuestionId>> askedByShard =
                 groupByShard(Stream.concat(opening.questions().stream(), opening.otherQuestions().stream()));
         RevealBound bound = new RevealBound(
-                askedByShard.size(), unopenedQuestions.findEarliestReveal(opening.questions(), bodyHash));
+                askedByShard.size(),
+                groupByShard(opening.otherQuestions().stream()).keySet(),
+                unopenedQuestions.findEarliestReveal(opening.questions(), bodyHash));
         QuestionSettings asked = opening.settings().withPlayerLists(List.of(), null, bodyHash);
         Map<Integer, CompletableFuture<RevealTime>> revealsByShard = new HashMap<>();
         askedByShard.forEach((shard, questions) -> revealsByShard.put(
                 shard,
                 bound.prepareShard(
+                        shard,
                         shards.getWaiter(),
                         () -> shards.callRooms(shard, new HostRequest.PrepareOpenings(questions, asked)))));
         Cancellation cancellation = Cancellation.getCurrent();

@@ -3,7 +3,9 @@ package io.fairbuzz.server.api;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.RevealTime;
 import io.fairbuzz.core.timing.RemoteReading;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,24 +20,39 @@ final class RevealBound {
     /** After the first shard's reply, the others are awaited for this long. They can only report an earlier attempt. */
     private static final long REPLY_TIMEOUT_MILLIS = 200;
 
+    /** The same for a shard in which another request opens the question. Without its reply, a reveal is assumed. */
+    private static final long LINKED_REPLY_TIMEOUT_MILLIS = 1000;
+
+    private final Set<Integer> pendingLinkedShards = ConcurrentHashMap.newKeySet();
+    private final CompletableFuture<Void> linkedCollected = new CompletableFuture<>();
     private final AtomicLong earliestAt;
     private final AtomicInteger pendingShardCount;
     private final CompletableFuture<Void> collected = new CompletableFuture<>();
 
-    /** {@code knownEarliestAt} is that of an earlier attempt, or {@link Long#MAX_VALUE}. */
-    RevealBound(int shardCount, long knownEarliestAt) {
+    /**
+     * @param linkedShards those of the request's {@code other_rooms}
+     * @param knownEarliestAt that of an earlier attempt, or {@link Long#MAX_VALUE}
+     */
+    RevealBound(int shardCount, Set<Integer> linkedShards, long knownEarliestAt) {
+        pendingLinkedShards.addAll(linkedShards);
         this.pendingShardCount = new AtomicInteger(shardCount);
         this.earliestAt = new AtomicLong(knownEarliestAt);
     }
 
     /** Call once for each shard. The result is the time for that shard's opening. */
     CompletableFuture<RevealTime> prepareShard(
-            WithheldRulingWaiter waiter, Supplier<CompletableFuture<HostReply>> sendPreparation) {
+            int shard, WithheldRulingWaiter waiter, Supplier<CompletableFuture<HostReply>> sendPreparation) {
         return waiter.sendAfterReleases(() -> {
                     long sentAt = readClock();
                     return sendPreparation.get().thenApply(reply -> recordReply(reply, sentAt));
                 })
-                .whenComplete((_, _) -> {
+                .whenComplete((reply, _) -> {
+                    if (reply instanceof HostReply.OpeningsPrepared) {
+                        pendingLinkedShards.remove(shard);
+                    }
+                    if (pendingLinkedShards.isEmpty()) {
+                        linkedCollected.complete(null);
+                    }
                     if (pendingShardCount.decrementAndGet() == 0) {
                         collected.complete(null);
                     }
@@ -43,11 +60,18 @@ final class RevealBound {
                 .thenCompose(reply -> {
                     HostReply.OpeningsPrepared prepared = (HostReply.OpeningsPrepared) reply;
                     RemoteReading primaryClock = new RemoteReading(prepared.reading(), readClock());
-                    return collected
-                            .completeOnTimeout(null, REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                            .thenApply(_ ->
-                                    new RevealTime(prepared.clockId(), primaryClock.getMinReading(earliestAt.get())));
+                    return awaitEarliestTime()
+                            .thenApply(time -> new RevealTime(prepared.clockId(), primaryClock.getMinReading(time)));
                 });
+    }
+
+    private CompletableFuture<Long> awaitEarliestTime() {
+        return CompletableFuture.allOf(
+                        collected.completeOnTimeout(null, REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS),
+                        linkedCollected.completeOnTimeout(null, LINKED_REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                .thenApply(_ -> pendingLinkedShards.isEmpty()
+                        ? earliestAt.get()
+                        : earliestAt.accumulateAndGet(readClock(), Math::min));
     }
 
     long getEarliestTime() {

@@ -258,11 +258,10 @@ final class ControlReplica implements ReplicatedStateMachine {
         return epoch == 0 ? null : termPlanner.planEpochStart(map, cache.getMap(), epoch);
     }
 
-    /** The nodes of an existing cluster send heartbeats to its seeds. A single founder replicates nothing, and does not wait for them. */
+    /** The nodes of an existing cluster send heartbeats to its seeds. */
     private boolean hasFoundingDelayElapsed() {
-        return config.founders().size() == 1
-                || TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
-                        >= FOUNDING_DELAY_INTERVAL_COUNT * Heartbeat.computeIntervalMillis(config, ClusterMap.EMPTY);
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+                >= FOUNDING_DELAY_INTERVAL_COUNT * Heartbeat.computeIntervalMillis(config, ClusterMap.EMPTY);
     }
 
     /** Returns whether empty disks, or a recovery before {@code term}, may have lost changes that other nodes have received. */
