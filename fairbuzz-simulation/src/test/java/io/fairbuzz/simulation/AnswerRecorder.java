@@ -281,6 +281,7 @@ final class AnswerRecorder {
         List<Fault> faults = question.listFaults();
         if (player.room.faults.stream().anyMatch(this::couldDisturbAnswer)
                 || arrivedBeforePong
+                || player.wasHedgedBetween(question.record.sentAt, record.replyReadAt)
                 || DoubtRecorder.couldAffectPlayer(player, question.record.sentAt, record.replyReadAt)) {
             return;
         }

@@ -81,6 +81,8 @@ final class GatewaySocket implements PlayerConnection {
                 session.onPlannedClose(false);
             } else if (session != null && closeCode == CloseCodes.SURPLUS && moveSentAt != Simulator.NEVER) {
                 session.onPlannedClose(true);
+            } else if (session != null && closeCode == CloseCodes.SURPLUS) {
+                session.onSurplusClose();
             } else if (session != null) {
                 session.onClosed(closeCode == CloseCodes.NORMAL);
             }

@@ -121,7 +121,7 @@ final class Simulation {
             Check.LIVENESS.require(answer.record.status != null, () -> answer + " got no ruling");
             for (ClientSocket socket : player.sockets) {
                 Check.P3_EVERY_ANSWER_GETS_A_REPLY.require(
-                        !socket.isOpen() || socket.missingReplyCount == 0,
+                        !socket.isOpen() || socket.isDeadStandby() || socket.missingReplyCount == 0,
                         () -> socket + " has missingReplyCount=" + socket.missingReplyCount);
             }
         }

@@ -123,7 +123,7 @@ public final class ShardMonitor {
         return confirmation.needsPings(now);
     }
 
-    /** Returns whether players are present and no client is heard, without any sign of an outage. */
+    /** Returns whether players are present and have no connection, without any sign of an outage. */
     public boolean haveClientsDeparted() {
         return departed;
     }
@@ -310,7 +310,8 @@ public final class ShardMonitor {
         } else if (!clientHeard) {
             confirmation.recordConfirmation(now); // No round trip will be reported.
         }
-        departed = unheard && !outage;
+        // The silence of a remaining connection may yet prove to be an outage.
+        departed = unheard && !outage && connectionCount == 0;
     }
 
     /**

@@ -333,7 +333,8 @@ public final class WaitPolicy {
         long elapsedMicros = monitor.clock.getElapsedMicros(wait.startedAt, now);
         boolean closed = wait.cause == Cause.CLOSED;
         if (!closed && isUnreachable(wait, 0)) {
-            return rejoinMicros - elapsedMicros;
+            // The client of a frozen node sees no reset, and must first notice the silence.
+            return (monitor.peerUnresponsiveAt >= wait.startedAt ? reconnectMicros : rejoinMicros) - elapsedMicros;
         }
         long timeoutMicros = wait.massReset ? 2 * reconnectMicros : wait.timeoutMicros;
         if (closed && monitor.peerUnresponsiveAt >= wait.startedAt) {

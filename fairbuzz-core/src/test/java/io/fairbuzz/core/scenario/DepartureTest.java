@@ -247,6 +247,30 @@ class DepartureTest {
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("other");
     }
 
+    @Test
+    void joinWithoutARoundTripDoesNotEndAnOutage() {
+        missing.session.onClosed(false);
+        other.session.onClosed(false);
+        shard.advanceMillis(3000);
+        TestConnection held = new TestConnection(shard);
+        held.silent = true;
+        held.session = shard.gatewayB.core.joinPlayer(held, ShardFixture.ROOM, "other", "session-1");
+
+        assertWaitHasStopped();
+    }
+
+    @Test
+    void failoverBeforeAnOutageIsDetectedIsNoDeparture() {
+        missing.silent = true;
+        other.silent = true;
+        shard.advanceMillis(3000);
+        missing.session.onClosed(false);
+        shard.gatewayA.paused = true;
+        shard.failOver();
+
+        assertWaitHasStopped();
+    }
+
     private void assertOutageIsPresumed() {
         shard.advanceMillis(39_000);
         assertThat(shard.getJudgedRuling(1)).isNull();

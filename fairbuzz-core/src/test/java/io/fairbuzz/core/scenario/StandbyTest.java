@@ -277,17 +277,27 @@ class StandbyTest {
         assertThat(standby.ruling).isNotNull();
     }
 
-    @Test
-    void vanishedPlayerOfAFrozenNodeIsAwaitedForOneJoin() {
+    @ParameterizedTest
+    @CsvSource({"false, 6000", "true, 9600"})
+    void silentStandbyEndsTheWaitAfterANodeFault(boolean frozen, int minMillis) {
         silenceBoth();
         openQuestionAndAnswer();
         shard.gatewayA.paused = true;
-        shard.peerUnresponsive = true;
-        shard.advanceMillis(6000);
+        shard.peerUnresponsive = frozen;
+        shard.advanceMillis(minMillis);
         assertThat(other.ruling).isNull();
         shard.advanceMillis(500);
 
         assertThat(other.ruling.summary().winner()).isEqualTo("other");
+    }
+
+    @Test
+    void clientThatReplacesBothConnectionsIsAwaitedForASlowNetwork() {
+        openQuestionAndAnswer();
+        main.session.onSurplusClose();
+        standby.session.onSurplusClose();
+
+        assertRulingAfter(7300);
     }
 
     @ParameterizedTest
