@@ -78,12 +78,15 @@ public final class DiskConfirmation {
 
     private static @Nullable String findRefusal(
             ReplicaAdmission admission, List<ReplicaReport> reports, Request request) {
-        String evidence = admission.findOldDiskEvidence(reports);
+        if (admission.getStage() != Stage.COLLECTING || admission.getExclusionReason() != null) {
+            return admission.getExclusionReason();
+        }
+        String evidence = admission.getEvidence().findOldDiskEvidence(admission.createReport(), reports);
         if (evidence != null) {
             return "its disk is old: " + evidence
                     + ". Start the missing nodes, or see `fairbuzz recover --help` if they are lost";
         }
-        List<String> witnesses = admission.listAbsentWitnesses(reports, request.stoppedNodes());
+        List<String> witnesses = admission.getEvidence().listAbsentWitnesses(reports, request.stoppedNodes());
         return witnesses.isEmpty()
                 ? null
                 : "the witnesses " + witnesses

@@ -12,11 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -55,11 +51,8 @@ final class ReplicaAdmission {
     private final MemberHistory history;
     private final RecoveryFile recoveryFile;
     private final ReplicaWatermark watermark;
-    private final StoredValue<ShutdownToken> tokenFile;
+    private final DiskEvidence evidence;
     private final RecoveryRule rule;
-
-    /** See {@link ReplicaReport#promisesByNode}. */
-    private final Map<String, LogPosition> promisesByNode = new ConcurrentHashMap<>();
 
     /** Trails the rule's stage until the adopted term is durable. */
     private volatile Stage stage = Stage.COLLECTING;
@@ -72,12 +65,6 @@ final class ReplicaAdmission {
     /** The best surviving log when an operator replaced the members. A quorum of the new ones need not include its holder. */
     private volatile LogPosition survivingPosition = LogPosition.EMPTY;
 
-    /** The witnesses of the token that this start has found. */
-    private volatile List<String> tokenWitnesses = List.of();
-
-    /** Members that may not have seen this start after an operator has confirmed it, and would confirm the proof of an earlier one. */
-    private final Set<String> uninformedNodes = ConcurrentHashMap.newKeySet();
-
     ReplicaAdmission(
             RaftControl node,
             Environment environment,
@@ -89,7 +76,7 @@ final class ReplicaAdmission {
         this.environment = environment;
         this.history = history;
         this.recoveryFile = recoveryFile;
-        this.tokenFile = tokenFile;
+        evidence = new DiskEvidence(node, environment, tokenFile, watermark);
         this.watermark = watermark;
         localNodeId = environment.localNodeId();
         initialMembers = environment.initialMembers();
@@ -108,21 +95,16 @@ final class ReplicaAdmission {
                 && watermark.isDiskRolledBack(state.term())) {
             writeOrHalt(recoveryFile::markWiped);
         }
-        if (node.hasDeferredInitialElection()) {
-            watermark.requireLease(environment.options().getSoleMemberLeaseMillis());
-        }
-        ShutdownToken token = tokenFile.read();
+        List<DiskProof> proofs = evidence.loadProofs(state);
         synchronized (rule) {
-            rule.addDiskProof(watermark.verifyDisk(state.term(), state.lastLogPosition()));
-            if (token != null
-                    && !watermark.isDiskBehind()
-                    && token.isReachedBy(state.term(), state.lastLogPosition())) {
-                rule.addDiskProof(token.proof());
-                tokenWitnesses = token.proof().witnesses();
-            }
+            proofs.forEach(rule::addDiskProof);
         }
         advanceToResetTerm();
         evaluateRound(List.of(), false);
+    }
+
+    DiskEvidence getEvidence() {
+        return evidence;
     }
 
     Stage getStage() {
@@ -256,7 +238,7 @@ final class ReplicaAdmission {
                         ? listTermStarts(commitIndex, state.lastLogPosition().index())
                         : List.of(),
                 readRule(RecoveryRule::getConfirmedProof) != null,
-                Map.copyOf(promisesByNode));
+                evidence.getPeerPromises());
     }
 
     /** See {@link ReplicaReport#termStarts}. Finds each by a binary search. */
@@ -388,39 +370,12 @@ final class ReplicaAdmission {
         recordMembers(readRule(RecoveryRule::getMembers));
         node.adoptTermWithSpentVote(readRule(RecoveryRule::getAdoptedTerm));
         watermark.recordAdmission(readRule(RecoveryRule::getAdoptedTerm), readRule(RecoveryRule::getRequiredPosition));
-        writeOrHalt(tokenFile::delete);
+        writeOrHalt(evidence::deleteToken);
         stage = Stage.CATCHING_UP;
         // The preferred leader starts an election first. Pre-vote makes that harmless if there is a leader.
         if (initialMembers.indexOf(localNodeId) == 0) {
             node.expireLeader();
         }
-    }
-
-    /**
-     * Returns the members that alone may confirm the next start: those that report, if they are just enough for a quorum. Returns none if
-     * more report, because the proof in shared memory then outlasts the loss of any one of them.
-     */
-    List<String> selectWitnesses(List<ReplicaReport> reports) {
-        List<String> members = node.readState().members();
-        List<String> witnesses = reports.stream()
-                .filter(report -> report.stage() == Stage.RECOVERED)
-                .map(ReplicaReport::nodeId)
-                .filter(nodeId -> members.contains(nodeId) && !nodeId.equals(localNodeId))
-                .toList();
-        return witnesses.size() == members.size() / 2 ? witnesses : List.of();
-    }
-
-    /** The Raft node must have stopped. Does nothing without {@code witnesses}. */
-    void storeShutdownToken(List<String> witnesses) {
-        ShutdownToken token = witnesses.isEmpty() ? null : watermark.issueToken(witnesses);
-        if (token != null) {
-            writeOrHalt(() -> tokenFile.write(token));
-        }
-    }
-
-    /** A message has shown that {@code nodeId} has stored {@code term}, and in that term a log up to {@code index}. Does not block. */
-    void recordPeerPromise(String nodeId, long term, long index) {
-        promisesByNode.merge(nodeId, new LogPosition(term, index), BinaryOperator.maxBy(Comparator.naturalOrder()));
     }
 
     /** Returns false for a replica that is only being added or removed. */
@@ -442,40 +397,6 @@ final class ReplicaAdmission {
                 : 0;
     }
 
-    /** Returns why this waiting replica's disk cannot be current, or null. An empty log alone is no evidence against other replicas. */
-    @Nullable
-    String findOldDiskEvidence(List<ReplicaReport> reports) {
-        if (exclusionReason != null || stage != Stage.COLLECTING) {
-            return exclusionReason;
-        }
-        ReplicaReport local = createReport();
-        String prefix = "groupId=" + node.getGroupId() + " has stored term=" + local.term() + " and index="
-                + local.lastLogPosition().index() + ", which is less than ";
-        if (watermark.isDiskBehind()
-                || (local.wiped() && local.lastLogPosition().index() > 0)) {
-            return prefix + "an earlier process of this node had";
-        }
-        LogPosition storedState =
-                new LogPosition(local.term(), local.lastLogPosition().index());
-        return reports.stream()
-                .filter(report ->
-                        storedState.compareTo(report.promisesByNode().getOrDefault(localNodeId, LogPosition.EMPTY)) < 0)
-                .map(report -> prefix + "it has acknowledged to node " + report.nodeId())
-                .findFirst()
-                .orElse(null);
-    }
-
-    /**
-     * Returns the witnesses of this disk's token unless one of them has seen this start or has stopped. If the replica started without them,
-     * they would later confirm a copy of the disk.
-     */
-    List<String> listAbsentWitnesses(List<ReplicaReport> reports, List<String> stoppedNodes) {
-        boolean tokenSpent = stage != Stage.COLLECTING
-                || stoppedNodes.stream().anyMatch(tokenWitnesses::contains)
-                || reports.stream().anyMatch(report -> tokenWitnesses.contains(report.nodeId()));
-        return tokenSpent ? List.of() : tokenWitnesses;
-    }
-
     /** Applies a {@link DiskConfirmation} from the next round on. Returns false, and changes nothing, if a waiting replica is wiped. */
     boolean declareDiskCurrent() {
         if (stage != Stage.COLLECTING) {
@@ -488,22 +409,8 @@ final class ReplicaAdmission {
         synchronized (rule) {
             rule.declareDiskCurrent();
         }
-        uninformedNodes.addAll(getNodesToAsk());
+        evidence.markUninformed(getNodesToAsk());
         return true;
-    }
-
-    /** Returns the nodes to which this replica must keep sending a report request with its incarnation. */
-    List<String> listUninformedNodes() {
-        if (!uninformedNodes.isEmpty()) {
-            RaftNode.RaftState state = node.readState();
-            uninformedNodes.removeIf(nodeId ->
-                    !state.members().contains(nodeId) && !state.oldMembers().contains(nodeId));
-        }
-        return uninformedNodes.stream().sorted().toList();
-    }
-
-    void markInformed(List<ReplicaReport> reports) {
-        reports.forEach(report -> uninformedNodes.remove(report.nodeId()));
     }
 
     void applyPlan(RecoveryPlan plan, List<ReplicaReport> reports, List<String> lostNodes) {

@@ -130,7 +130,7 @@ final class ReplicaRecovery {
     /** Repeats until the replica's thread ends. */
     private void runPeriodicTasks() {
         watermark.renewLease();
-        collectReports(admission.listUninformedNodes()).thenAccept(admission::markInformed);
+        collectReports(admission.getEvidence().listUninformedNodes()).thenAccept(admission.getEvidence()::markInformed);
         createDelayedExecutor(context.options().electionTimeoutMillis()).execute(this::runPeriodicTasks);
     }
 
@@ -166,12 +166,13 @@ final class ReplicaRecovery {
                                 .filter(nodeId -> !nodeId.equals(local.nodeId()))
                                 .toList(),
                         new RecoveryMessages.ReportRequest(groupId, null)))
-                .thenAcceptAsync(reports -> witnesses = admission.selectWitnesses(reports), replicaExecutor);
+                .thenAcceptAsync(
+                        reports -> witnesses = admission.getEvidence().selectWitnesses(reports), replicaExecutor);
     }
 
     /** The Raft node and the replica's thread must have stopped. */
     void storeShutdownToken() {
-        admission.storeShutdownToken(witnesses);
+        admission.getEvidence().storeShutdownToken(witnesses);
     }
 
     private CompletableFuture<List<ReplicaReport>> collectReports(List<String> nodeIds) {

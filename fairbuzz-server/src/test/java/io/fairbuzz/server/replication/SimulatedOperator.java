@@ -100,6 +100,7 @@ final class SimulatedOperator {
         SimulatedReplica replica = node.replica;
         if (replica == null
                 || node.diskOld
+                || replica.admission.getExclusionReason() != null
                 || replica.admission.getStage() != Stage.COLLECTING
                 || replica.admission.computeStatementDelayMillis(List.of()) > 0) {
             return;
@@ -111,8 +112,12 @@ final class SimulatedOperator {
                 .filter(nodeId -> !runningNodes.contains(nodeId))
                 .toList();
         if ((reports.size() == runningNodes.size() || node.formerMachines.isEmpty())
-                && replica.admission.listAbsentWitnesses(reports, stoppedNodes).isEmpty()) {
-            String evidence = replica.admission.findOldDiskEvidence(reports);
+                && replica.admission
+                        .getEvidence()
+                        .listAbsentWitnesses(reports, stoppedNodes)
+                        .isEmpty()) {
+            String evidence =
+                    replica.admission.getEvidence().findOldDiskEvidence(replica.admission.createReport(), reports);
             boolean confirmed = evidence == null && replica.admission.declareDiskCurrent();
             simulation.countEvent(
                     confirmed ? "confirm-disk succeeds" : "confirm-disk refuses", () -> node.id + " " + evidence);

@@ -129,7 +129,10 @@ final class SimulatedReplica implements RaftControl {
         } else {
             admission.finishRounds();
             watermark.renewLease();
-            admission.markInformed(requestReports(admission.listUninformedNodes(), watermark.getIncarnation()));
+            admission
+                    .getEvidence()
+                    .markInformed(
+                            requestReports(admission.getEvidence().listUninformedNodes(), watermark.getIncarnation()));
         }
         if (commitIndex > loadedCommitIndex && simulation.random.nextInt(3) == 0) {
             disk.commitPosition = getPosition(commitIndex);
@@ -164,8 +167,8 @@ final class SimulatedReplica implements RaftControl {
 
     /** The first steps of a planned stop. */
     void storeShutdownToken() {
-        List<String> witnesses = admission.selectWitnesses(requestReports(listPeers(), null));
-        admission.storeShutdownToken(witnesses);
+        List<String> witnesses = admission.getEvidence().selectWitnesses(requestReports(listPeers(), null));
+        admission.getEvidence().storeShutdownToken(witnesses);
     }
 
     /** Starts a joint configuration if the new members are ready, as {@link GroupAdministrator} does. */
@@ -318,7 +321,7 @@ final class SimulatedReplica implements RaftControl {
         recordQuorumEntries();
         if (receiveResponse(peer)) {
             matchIndexes.merge(peerId, matchIndex, Math::max);
-            admission.recordPeerPromise(peerId, disk.term, matchIndex);
+            admission.getEvidence().recordPeerPromise(peerId, disk.term, matchIndex);
             responseMillisByNode.put(peerId, simulation.nowMillis);
         }
     }
