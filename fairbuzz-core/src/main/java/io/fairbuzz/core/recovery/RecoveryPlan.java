@@ -71,6 +71,9 @@ public record RecoveryPlan(
                     + ", which must run a replica and be in --peers, or be declared lost");
         }
 
+        historyLost |= rule.isGrowthPossible()
+                && !hasLeader
+                && listUnprovenDisks(reports, false).stream().anyMatch(survivors::contains);
         // A replica that was being added or removed can hold more than any surviving member.
         boolean membersChange = quorumLost || (historyLost && !survivors.contains(best.nodeId()));
         if (membersChange) {
@@ -78,7 +81,7 @@ public record RecoveryPlan(
         }
         List<String> survivorList = List.copyOf(survivors);
         HistoryReset reset = null;
-        if (historyLost || (rule.isGrowthPossible() && !hasLeader && !waitingNodes.isEmpty())) {
+        if (historyLost) {
             List<String> rivalNodes = listNodes(reports, best::lacksCommittedEntryOf);
             if (!rivalNodes.isEmpty()) {
                 return createRefusal("nodes " + rivalNodes + " know of commits that the log of node " + best.nodeId()
@@ -148,13 +151,16 @@ public record RecoveryPlan(
         List<String> untrustedNodes = listLostDisks(reports, lostNodes);
         if (countMembers(memberSet, lostNodes) > 0) {
             // A recovering replica may have an old disk, and the lost member's log can no longer show that.
-            untrustedNodes.addAll(listNodes(
-                    reports,
-                    report -> !report.diskCurrent()
-                            && (report.stage() == Stage.COLLECTING
-                                    || (report.stage() == Stage.CATCHING_UP && !hasLeader))));
+            untrustedNodes.addAll(listUnprovenDisks(reports, hasLeader));
         }
         return containsQuorum(memberSet, untrustedNodes);
+    }
+
+    private static List<String> listUnprovenDisks(List<ReplicaReport> reports, boolean hasLeader) {
+        return listNodes(
+                reports,
+                report -> !report.diskCurrent()
+                        && (report.stage() == Stage.COLLECTING || (report.stage() == Stage.CATCHING_UP && !hasLeader)));
     }
 
     /** Half of the members are no quorum, because the others share a member with every quorum. */

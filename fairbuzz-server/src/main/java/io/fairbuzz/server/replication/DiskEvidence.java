@@ -27,7 +27,7 @@ final class DiskEvidence {
     /** The witnesses of the token that this start has found. */
     private volatile List<String> tokenWitnesses = List.of();
 
-    /** Members that may not have seen this start after an operator has confirmed it, and would confirm the proof of an earlier one. */
+    /** Members that may not have seen this start after an operator has admitted it, and would confirm the proof of an earlier one. */
     private final Set<String> uninformedNodes = ConcurrentHashMap.newKeySet();
 
     DiskEvidence(

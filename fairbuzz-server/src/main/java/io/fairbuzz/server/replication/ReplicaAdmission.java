@@ -414,6 +414,8 @@ final class ReplicaAdmission {
     }
 
     void applyPlan(RecoveryPlan plan, List<ReplicaReport> reports, List<String> lostNodes) {
+        reports.forEach(report -> watermark.recordPeerOverride(
+                report.nodeId(), report.incarnations().current()));
         HistoryReset reset = plan.reset();
         if (reset != null && !recoveryFile.getResets().contains(reset)) {
             boolean stored = node.callExclusively(() -> {
@@ -445,6 +447,7 @@ final class ReplicaAdmission {
         if (!plan.newMembers().isEmpty() || bestPosition.compareTo(survivingPosition) < 0) {
             survivingPosition = bestPosition;
         }
+        evidence.markUninformed(getNodesToAsk());
         evaluateReports(reports, local -> rule.evaluateOverride(local, reports, lostNodes));
         if (stage == Stage.COLLECTING) {
             throw new ReplicationException(

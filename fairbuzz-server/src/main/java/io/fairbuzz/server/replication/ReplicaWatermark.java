@@ -1,5 +1,6 @@
 package io.fairbuzz.server.replication;
 
+import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.recovery.DiskProof;
 import io.fairbuzz.core.recovery.Incarnations;
 import io.fairbuzz.core.recovery.LogPosition;
@@ -98,6 +99,9 @@ final class ReplicaWatermark implements AutoCloseable {
             term = 0;
             position = LogPosition.EMPTY;
             coveredIncarnations.clear();
+        } else if (ResetEpochs.getEpoch(storedTerm) != ResetEpochs.getEpoch(term)) {
+            // Epochs are random, so a disk from an earlier recovery of the same log can exceed the watermark.
+            coveredIncarnations.clear();
         }
         writeContent();
         return new DiskProof(List.copyOf(coveredIncarnations), List.of());
@@ -192,6 +196,15 @@ final class ReplicaWatermark implements AutoCloseable {
         if (!peers.containsKey(nodeId)) {
             recordPeerRequest(nodeId, peerIncarnation);
         }
+    }
+
+    /** An operator's plan admits {@code peerIncarnation} without a report from this replica, which must then confirm no earlier one. */
+    synchronized void recordPeerOverride(String nodeId, long peerIncarnation) {
+        peers.computeIfPresent(
+                nodeId,
+                (_, known) -> known.latestIncarnation() == peerIncarnation
+                        ? known
+                        : new Peer(Incarnations.UNKNOWN, Incarnations.UNKNOWN));
     }
 
     long getIncarnation() {

@@ -18,12 +18,14 @@ final class GroupFaults {
     private record Action(String name, Consumer<SimulatedNode> effect) {}
 
     private final GroupSimulation simulation;
+    private final SimulatedOperator operator;
     private final Random random;
     private final List<Action> weightedActions = new ArrayList<>();
     private final int meanGapSteps;
 
     GroupFaults(GroupSimulation simulation, SimulatedOperator operator) {
         this.simulation = simulation;
+        this.operator = operator;
         random = simulation.random;
         meanGapSteps = 2 + random.nextInt(8);
         simulation.lossProbability = random.nextInt(3) * 0.05;
@@ -33,6 +35,7 @@ final class GroupFaults {
         addAction("break a link", 0, 2, node -> simulation.brokenLinks.add(List.of(node.id, selectNode().id)));
         addAction("kill", 0, 3, node -> node.replica = null);
         addAction("stop", 0, 4, this::stopNode);
+        addAction("reboot with a copy", 0, 2, this::rebootAndRestoreLater);
         addAction("confirm the disk", 0, 3, operator::confirmDisk);
         addAction("reboot", 0, 2, this::rebootNode);
         addAction("copy the disk", 0, 3, node -> node.diskCopies.add(node.disk.createCopy()));
@@ -93,6 +96,28 @@ final class GroupFaults {
         if (random.nextBoolean()) {
             rebootNode(node);
         }
+    }
+
+    /** Random faults rarely line up for this: a node stops, starts and stops again while the links change, and returns with its first disk. */
+    private void rebootAndRestoreLater(SimulatedNode node) {
+        isolateOnly(selectNode());
+        stopNode(node);
+        Disk copy = node.disk.createCopy();
+        isolateOnly(selectNode());
+        simulation.startNode(node);
+        simulation.runSteps(15);
+        operator.confirmDisk(node);
+        simulation.runSteps(15);
+        if (replaceDisk(node, copy)) {
+            rebootNode(node);
+            isolateOnly(selectNode());
+            simulation.startNode(node);
+        }
+    }
+
+    private void isolateOnly(SimulatedNode node) {
+        simulation.brokenLinks.clear();
+        isolateNode(node);
     }
 
     private void rebootNode(SimulatedNode node) {

@@ -68,6 +68,9 @@ final class GroupSimulation {
             if (repairCount == MAX_REPAIR_COUNT) {
                 throw new RecoveryInvariants.Violation(RecoveryInvariants.Invariant.GROUP_RESUMES, "no replica serves");
             }
+            if (repairCount == MAX_REPAIR_COUNT - 2) {
+                operator.retireLeavingNodes();
+            }
             operator.repairGroup(repairCount == MAX_REPAIR_COUNT / 2);
         }
     }

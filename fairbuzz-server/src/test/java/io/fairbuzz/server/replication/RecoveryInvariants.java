@@ -22,6 +22,8 @@ final class RecoveryInvariants {
         NO_GUESSED_ENTRY,
         /** A term has one leader, and a node votes for no log that lacks a published entry which it has acknowledged. */
         OLD_DISK_NEVER_VOTES,
+        /** No proof is confirmed for a disk that lacks a published entry which its node has acknowledged. */
+        OLD_DISK_IS_NEVER_CONFIRMED,
         /** Once the faults end, the documented remedies restore the service. */
         GROUP_RESUMES
     }
@@ -98,6 +100,19 @@ final class RecoveryInvariants {
                 (first, second) -> first.compareTo(second) > 0 ? first : second);
     }
 
+    void checkConfirmedDisk(String nodeId, long term, LogPosition position) {
+        LogPosition promise = findPromise(nodeId, term);
+        if (position.compareTo(promise) < 0) {
+            throw new Violation(
+                    Invariant.OLD_DISK_IS_NEVER_CONFIRMED,
+                    nodeId + " has acknowledged " + promise + " and holds " + position);
+        }
+    }
+
+    private LogPosition findPromise(String nodeId, long term) {
+        return promiseByNodeAndEpoch.getOrDefault(List.of(nodeId, ResetEpochs.getEpoch(term)), LogPosition.EMPTY);
+    }
+
     void checkElection(String leaderId, long term) {
         if (!ledTerms.add(term)) {
             throw new Violation(Invariant.OLD_DISK_NEVER_VOTES, leaderId + " is the second leader of term=" + term);
@@ -105,8 +120,7 @@ final class RecoveryInvariants {
     }
 
     void checkVote(String voterId, long term, String candidateId, LogPosition candidatePosition) {
-        LogPosition promise =
-                promiseByNodeAndEpoch.getOrDefault(List.of(voterId, ResetEpochs.getEpoch(term)), LogPosition.EMPTY);
+        LogPosition promise = findPromise(voterId, term);
         if (candidatePosition.compareTo(promise) < 0) {
             throw new Violation(
                     Invariant.OLD_DISK_NEVER_VOTES,

@@ -1,15 +1,19 @@
 package io.fairbuzz.server.replication;
 
+import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.recovery.RecoveryPlan;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.core.recovery.Stage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The operator and the control group of a {@link GroupSimulation}. The operator states only what is true. */
 final class SimulatedOperator {
     private final GroupSimulation simulation;
+    private final Set<Long> usedEpochs = new HashSet<>();
 
     SimulatedOperator(GroupSimulation simulation) {
         this.simulation = simulation;
@@ -59,9 +63,7 @@ final class SimulatedOperator {
                 .filter(node -> node.lost)
                 .map(node -> node.id)
                 .toList();
-        if (replicas.stream().anyMatch(replica -> replica.admission.computeStatementDelayMillis(lostNodes) > 0)) {
-            return;
-        }
+        replicas.forEach(replica -> waitForLease(replica, lostNodes));
         List<ReplicaReport> reports = replicas.stream()
                 .map(replica -> replica.admission.createReport())
                 .toList();
@@ -77,7 +79,10 @@ final class SimulatedOperator {
                         : plan.reset() == null ? "recover keeps the history" : "recover resets the history",
                 () -> plan + " lost=" + lostNodes
                         + reports.stream().map(report -> "\n    " + report).collect(Collectors.joining()));
-        if (!plan.feasible()) {
+        // Two recoveries from copies of one log draw the same epoch once in 65,536 times, which the design accepts.
+        if (!plan.feasible()
+                || (plan.reset() != null
+                        && !usedEpochs.add(ResetEpochs.getEpoch(plan.reset().term())))) {
             return;
         }
         if (plan.reset() != null) {
@@ -101,10 +106,10 @@ final class SimulatedOperator {
         if (replica == null
                 || node.diskOld
                 || replica.admission.getExclusionReason() != null
-                || replica.admission.getStage() != Stage.COLLECTING
-                || replica.admission.computeStatementDelayMillis(List.of()) > 0) {
+                || replica.admission.getStage() != Stage.COLLECTING) {
             return;
         }
+        waitForLease(replica, List.of());
         List<String> runningNodes =
                 simulation.listReplicas().stream().map(other -> other.nodeId).toList();
         List<ReplicaReport> reports = replica.requestReports(runningNodes, replica.watermark.getIncarnation());
@@ -121,6 +126,24 @@ final class SimulatedOperator {
             boolean confirmed = evidence == null && replica.admission.declareDiskCurrent();
             simulation.countEvent(
                     confirmed ? "confirm-disk succeeds" : "confirm-disk refuses", () -> node.id + " " + evidence);
+        }
+    }
+
+    /** A replica that was being removed can hold the longest log, and then withholds a vote that it cannot use itself. */
+    void retireLeavingNodes() {
+        simulation.nodes.values().stream()
+                .filter(node -> node.replica != null)
+                .filter(node -> !simulation.targetReplicas.contains(node.id)
+                        && !node.replica.readState().members().contains(node.id))
+                .forEach(node -> {
+                    node.replica = null;
+                    node.lost = true;
+                });
+    }
+
+    private void waitForLease(SimulatedReplica replica, List<String> lostNodes) {
+        while (replica.admission.computeStatementDelayMillis(lostNodes) > 0) {
+            simulation.runSteps(1);
         }
     }
 

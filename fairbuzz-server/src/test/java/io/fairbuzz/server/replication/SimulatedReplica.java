@@ -126,6 +126,9 @@ final class SimulatedReplica implements RaftControl {
             admission.evaluateRound(
                     requestReports(admission.getNodesToAsk(), watermark.getIncarnation()),
                     simulation.nowMillis - startMillis > GroupSimulation.OPTIONS.getVoteLifetimeMillis());
+            if (admission.createReport().diskCurrent()) {
+                invariants.checkConfirmedDisk(nodeId, disk.term, getLastLogPosition());
+            }
         } else {
             admission.finishRounds();
             watermark.renewLease();
