@@ -51,7 +51,7 @@ The proof expires 15 s after the process's last write to shared memory. An opera
 So a former machine that still trusts itself was already running when the operator spoke. The age comes from the wall clock: a step back by about the
 length of the stop defeats it. A watermark of 0.4.0 has no lease, and is accepted once.
 
-**`resetPeers` changes only memory.** Nothing is published before the next leader has logged the members, so no answer was wrong, but a restart could undo a
+**`resetPeers` changes only memory.** Nothing is published before the next leader has logged its members, but a restart could undo a
 `recover` that had reported success. The command now waits for that commit.
 
 ## Found by the simulation
@@ -63,6 +63,27 @@ length of the stop defeats it. A watermark of 0.4.0 has no lease, and is accepte
 | An old disk voted (2 of 20,000) | The lost nodes stayed waived. A later round without the best survivor lowered the log position that candidates need | The override covers one round |
 | A replica removed an applied entry (1 of 15,000) | The new members included a holder of the best log, but a quorum of the others did not wait for it | No survivor supports a shorter log |
 | No leader | Only a joining replica held a log | It becomes a member |
+
+**The first version missed six of six mutations** of the disk proofs in 2,000 seeds, because a wrong confirmation rarely leads to a vote. It now checks each confirmation
+against what the node has acknowledged, waits out leases, and has one compound fault around a planned stop. In 1,000 seeds each:
+
+| Mutation | Failing seeds |
+|---|---:|
+| Peers confirm any incarnation | 211 |
+| A token needs no witness | 63 |
+| `confirm-disk` ignores absent witnesses | 34 |
+| A token leaves the proof in shared memory too | 20 |
+| No lease | 14 |
+| A confirmation leaves the watermark at 0 | 1 |
+
+That version found more. Each needs an old disk after `recover`:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 30 of 5,000 | Epochs are random, so a copy from another recovery of the same log exceeded the watermark | The proof needs the same epoch |
+| 1 of 8,000 | A peer missed a start that `recover` admitted, and confirmed the start before it | The plan makes it forget that start |
+| 1 of 20,000 | A second `recover` took a lone member for current that was admitted but had not caught up | It counts as unproven |
+| 1 of 30,000 | Copied entries replaced the members from `resetPeers` with an earlier sole membership | `canLeadAlone` |
 
 **A wrong invariant.** "A node votes once in a term" failed in 1 of 20,000 seeds: the voter and a candidate that had lost both returned with old disks. Nobody
 counts such a vote. The check is now one leader for each term.
@@ -82,4 +103,5 @@ Steps 1 and 2 are also what a continuous backup needs to restore one shard into 
 
 ## Limits
 
+- Two recoveries from copies of one log draw the same epoch once in 65,536 times. One seed did, and the simulated operator now skips such a plan.
 - Two copies of a lone survivor that run at once, or lost nodes that run and reach only each other, publish separate results. No message connects them.

@@ -62,6 +62,9 @@ final class ReplicaAdmission {
 
     private volatile int committedMemberCount;
 
+    /** Whether the last plan that this process applied has no other survivor. It need not have had a reset. */
+    private volatile boolean soleSurvivor;
+
     /** The best surviving log when an operator replaced the members. A quorum of the new ones need not include its holder. */
     private volatile LogPosition survivingPosition = LogPosition.EMPTY;
 
@@ -131,6 +134,14 @@ final class ReplicaAdmission {
         return stage != Stage.COLLECTING
                 && position.compareTo(survivingPosition) >= 0
                 && readRule(current -> current.canSupportCandidate(position));
+    }
+
+    /** A recovery's new members are only in memory at first, and the entries that this replica then copies can make it the only one again. */
+    boolean canLeadAlone(LogPosition position) {
+        return canSupportCandidate(position)
+                && (position.term() >= getResetTerm()
+                        || soleSurvivor
+                        || recoveryFile.getResets().getLast().survivors().equals(List.of(localNodeId)));
     }
 
     /** See {@link HistoryReset#skipsEntry}. */
@@ -447,6 +458,7 @@ final class ReplicaAdmission {
         if (!plan.newMembers().isEmpty() || bestPosition.compareTo(survivingPosition) < 0) {
             survivingPosition = bestPosition;
         }
+        soleSurvivor = plan.survivors().size() == 1;
         evidence.markUninformed(getNodesToAsk());
         evaluateReports(reports, local -> rule.evaluateOverride(local, reports, lostNodes));
         if (stage == Stage.COLLECTING) {

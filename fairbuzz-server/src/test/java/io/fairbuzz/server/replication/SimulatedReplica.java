@@ -250,6 +250,9 @@ final class SimulatedReplica implements RaftControl {
     private void runElection() {
         LogPosition position = getLastLogPosition();
         long term = disk.term + 1;
+        if (hasDeferredInitialElection() && !admission.canLeadAlone(position)) {
+            return;
+        }
         if (!listMembers().contains(nodeId) || !admission.canSupportCandidate(position) || !collectVotes(term, true)) {
             return;
         }
