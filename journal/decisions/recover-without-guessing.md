@@ -88,6 +88,11 @@ That version found more. Each needs an old disk after `recover`:
 **A wrong invariant.** "A node votes once in a term" failed in 1 of 20,000 seeds: the voter and a candidate that had lost both returned with old disks. Nobody
 counts such a vote. The check is now one leader for each term.
 
+## Result
+
+Seeds 1 to 25,000 pass. The last invariant counts the operator's remedies as success, which include emptying a disk of a discarded history and giving up a
+replica that was being removed. On real processes, a lone survivor that 0.4.0 had recovered served 9 of 9 rulings after the upgrade, and after a later restart.
+
 ## Not done: one mechanism with restore
 
 The alternative was to export a survivor's committed state, and restore it into a new group with a new ID. Former members could then never meet the new history, so
