@@ -8,6 +8,7 @@ import io.fairbuzz.core.stream.PrimaryMessage;
 import io.fairbuzz.core.timing.ConnectionClock;
 import io.fairbuzz.core.timing.GatewayClock;
 import io.fairbuzz.core.timing.Timeouts;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the {@link Liveness} of one player's connection, from which the primary decides to hedge or to stop waiting. */
 final class LivenessReporter {
@@ -90,7 +91,7 @@ final class LivenessReporter {
     }
 
     /** Sends a due report, and returns the time of the next check. */
-    long checkLiveness(RoomSettings settings) {
+    long checkLiveness(@Nullable PromptDelivery delivery, RoomSettings settings) {
         long drainedAt = gatewayClock.getDrainedAt();
         if (drainedAt > getHedgeTime()) {
             report(Liveness.SILENT);
@@ -104,7 +105,7 @@ final class LivenessReporter {
         }
         // A disturbance is recorded after the fact, so it can withdraw a timeout.
         boolean alone = prober.clock.isAlone();
-        long remainingMicros = computeRemainingMicros(settings, !alone);
+        long remainingMicros = computeRemainingMicros(delivery, settings, !alone);
         Liveness timeout = alone ? Liveness.TIMED_OUT_ALONE : Liveness.TIMED_OUT;
         report(remainingMicros > 0 ? Liveness.SILENT : timeout);
         return drainedAt
@@ -114,14 +115,18 @@ final class LivenessReporter {
     }
 
     /** A link is awaited for at least its allowance, and at most {@code max_link_delay_ms}, from its first unanswered probe. */
-    private long computeRemainingMicros(RoomSettings settings, boolean compared) {
+    private long computeRemainingMicros(@Nullable PromptDelivery delivery, RoomSettings settings, boolean compared) {
         ConnectionClock clock = prober.clock;
         long silenceMicros = clock.measureSilence(clock.getProbedAt(), compared);
         long probeMicros = Timeouts.getProbeTimeoutMicros(settings, gatewayClock.isStandbyEnabled())
                 - clock.measureSilence(probedAt, compared);
-        long allowedMicros = prober.isStandby() ? 0 : allowanceMicros;
-        return Math.min(
-                Math.max(probeMicros, allowedMicros - silenceMicros), settings.maxLinkDelayMicros() - silenceMicros);
+        long allowedMicros = prober.isStandby() ? 0 : allowanceMicros - silenceMicros;
+        if (!prober.isStandby() && delivery != null && delivery.isAwaited()) {
+            // An answer that was given late in the silence has met little delay.
+            allowedMicros = Math.max(
+                    allowedMicros, delivery.getTimeoutMicros() - clock.measureSilence(delivery.sentLatest, compared));
+        }
+        return Math.min(Math.max(probeMicros, allowedMicros), settings.maxLinkDelayMicros() - silenceMicros);
     }
 
     private void report(Liveness liveness) {

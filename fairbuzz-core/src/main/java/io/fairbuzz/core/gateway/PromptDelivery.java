@@ -146,7 +146,7 @@ final class PromptDelivery {
         return prober.clock.computeDueTime(sentLatest, getTimeoutMicros());
     }
 
-    private long getTimeoutMicros() {
+    long getTimeoutMicros() {
         return question.cutoffMicros + Timeouts.getTimerToleranceMicros(question.cutoffMicros) + allowanceMicros;
     }
 

@@ -117,6 +117,19 @@ class StandbyTest {
     }
 
     @Test
+    void answerThatEndsAShortOutageIsAwaitedUntilItsDeadline() {
+        silenceBoth();
+        shard.openQuestion(1, 2000);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(2500);
+        main.sendAnswer(1900);
+        shard.advanceMillis(100);
+
+        assertThat(main.frames).contains("receipt 1900");
+    }
+
+    @Test
     void probeFromBeforeTheOpeningDoesNotEndTheWait() {
         silenceUntilProbed();
         shard.advanceMillis(2100);
