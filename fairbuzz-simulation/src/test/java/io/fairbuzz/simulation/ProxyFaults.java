@@ -3,7 +3,9 @@ package io.fairbuzz.simulation;
 import io.fairbuzz.client.player.Connection;
 import io.fairbuzz.loadtest.check.ServiceFaults;
 import io.fairbuzz.protocol.player.CloseCodes;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Stalls or resets client connections. What is no {@link ServiceFaults service fault} is recorded as link delay. */
 final class ProxyFaults {
@@ -19,6 +21,7 @@ final class ProxyFaults {
             simulator.incrementCounter("stall." + direction);
         }
         int closeCode = simulator.drawBoolean(0.7) ? Connection.ABNORMAL_CLOSURE : CloseCodes.GOING_AWAY;
+        Set<PlayerRecorder> partlyStalledPlayers = new LinkedHashSet<>();
         for (Node node : fault.nodes()) {
             List<ClientSocket> sockets =
                     node.process.sockets.stream().map(socket -> socket.client).toList();
@@ -38,8 +41,12 @@ final class ProxyFaults {
                 recordLongStallOfLastClient(node.cluster, fault);
             } else {
                 hitSockets.forEach(socket -> stallSocket(socket, fault, direction));
+                hitSockets.stream()
+                        .filter(ClientSocket::isJoined)
+                        .forEach(socket -> partlyStalledPlayers.add(socket.player));
             }
         }
+        partlyStalledPlayers.forEach(player -> recordStallOfEveryPath(player, fault));
     }
 
     /** The silence of the only client may be its departure, so an outage is presumed for a limited time. A longer one is link delay. */
@@ -50,8 +57,7 @@ final class ProxyFaults {
                 .distinct()
                 .toList();
         if (players.size() == 1 && fault.endedAt() - fault.startedAt() > MAX_PRESUMED_OUTAGE_MICROS) {
-            players.getFirst()
-                    .recordProxyStall(fault.startedAt(), fault.endedAt() + ClientSocket.MAX_RETRANSMIT_MICROS);
+            recordLinkDelay(players.getFirst(), fault);
         }
     }
 
@@ -68,17 +74,39 @@ final class ProxyFaults {
         socket.reset(closeCode);
     }
 
-    /** A partial stall is link delay for a connection that is still being set up, and if it holds a standby and its main connection. */
+    /** A partial stall is link delay for a connection that is still being set up. */
     private static void stallSocket(ClientSocket socket, Fault fault, ProxyStall.Direction direction) {
         socket.stall.extendStall(direction, fault.endedAt());
-        boolean isJoining = socket.isOpen() && !socket.isJoined() && !socket.standby;
-        List<ClientSocket> joined =
-                socket.player.sockets.stream().filter(ClientSocket::isJoined).toList();
-        boolean holdsEveryPath = socket.isJoined()
-                && joined.stream().anyMatch(other -> other.standby)
-                && joined.stream().allMatch(other -> other.stall.isActive(fault.startedAt()));
-        if (isJoining || holdsEveryPath) {
-            socket.player.recordProxyStall(fault.startedAt(), fault.endedAt() + ClientSocket.MAX_RETRANSMIT_MICROS);
+        if (socket.isOpen() && !socket.isJoined() && !socket.standby) {
+            recordLinkDelay(socket.player, fault);
         }
+    }
+
+    /** A stall of a standby and its main connection is link delay, unless it holds enough main connections for an alarm. */
+    private static void recordStallOfEveryPath(PlayerRecorder player, Fault fault) {
+        List<ClientSocket> joined =
+                player.sockets.stream().filter(ClientSocket::isJoined).toList();
+        if (joined.stream().anyMatch(socket -> socket.standby)
+                && joined.stream().allMatch(socket -> socket.stall.isActive(fault.startedAt()))
+                && joined.stream().noneMatch(socket -> !socket.standby && expectsAlarm(socket.node, fault))) {
+            recordLinkDelay(player, fault);
+        }
+    }
+
+    private static boolean expectsAlarm(Node node, Fault fault) {
+        return node.process.sockets.stream()
+                        .map(socket -> socket.client)
+                        .filter(socket -> socket.isJoined()
+                                && !socket.standby
+                                && socket.player.isResponsive()
+                                && socket.stall.isActive(fault.startedAt()))
+                        .map(socket -> socket.player)
+                        .distinct()
+                        .count()
+                >= ServiceFaults.MIN_CONNECTION_COUNT;
+    }
+
+    private static void recordLinkDelay(PlayerRecorder player, Fault fault) {
+        player.recordProxyStall(fault.startedAt(), fault.endedAt() + ClientSocket.MAX_RETRANSMIT_MICROS);
     }
 }
