@@ -10,14 +10,13 @@ The service errs toward accepting a time and withholding `winner_verified`, sinc
 | A script hides time inside a handoff of its own connection | An honest player whose handoff delayed the answer | The same |
 | A second token or device shows the question a one-way delay early | Two honest players on different links, the second with a faster reaction | The same: verification counts from the room's first prompt |
 | A delay before the node's socket flags an honest winner | A client that understates its time by that delay | Flagged. A flag changes no rank |
-| After a failover, a prompt that a loaded node had queued is flagged | A player who read the prompt on a second connection, which has closed since | Flagged. Logging each prompt's send time would separate them, at one commit for each prompt in the burst |
 | Media takes over 40 ms to decode | A script that claims a slow decoder | The excess counts as reaction time, like display lag |
-| Firefox's `resistFingerprinting` rounds a time above its round trip | A forged time above the round trip, which P3 must refuse | Refused. It needs a round trip below 14 ms |
 | The wall clock steps back while no page is open | The first prompt was delayed by as much. Two documents share only the wall clock, and the server knows only when it sent the prompt | The stored origin holds within the server's bounds. The server sees the gain as unexplained delay |
 | It steps forward then | The first prompt arrived at once, and the repeated one was slow | The same bounds |
 | A hidden tab passes at the cutoff while a second tab is still downloading | A player who looks at another site. No script of the new page has run | It passes. Otherwise every hidden tab would hold its room |
 
 One related entry stays a known issue, because the information exists and is merely not replicated: the duration of a slow
-opening, if the primary commits nothing after it.
+opening, if the primary commits nothing after it. [The review](review-of-replaced-tests-and-limits.md) returned two more to the known issues:
+a queued prompt after a failover, and the refusal of a time from Firefox's `resistFingerprinting`.
 
 `KnownLimitsTest`, `KnownFlagIssuesTest`, `media.test.js` and `reloads.test.js` reproduce these cases.

@@ -86,8 +86,9 @@ declared its latencies invalid. It found no broken promise. No run without withh
 
 - Requests that share no room and name none in `other_rooms` are separate openings, unless one retries failed rooms on the same node.
   They equal two uses of one question, whose secrecy is the host's.
-- So is a retry whose earlier rooms were all lost in a recovery, or were deleted after further questions.
-- If no shard with an earlier room replies within 200 ms, a retry or a late batch does not learn of that room. This needs a second fault, and
+- So is a retry whose earlier rooms were all lost in a recovery. Rooms that were deleted after further questions are a known issue, because a tombstone could record more.
+- If a shard of `other_rooms` does not reply within 1 s, the wins are not verified.
+- If no shard with an earlier room replies within 200 ms, a retry of the whole request does not learn of that room. This needs a second fault, and
   looks like a first attempt beside a failover. Assuming the worst would unverify 4,000 rooms whenever one shard is slow.
 
 ## Tests
