@@ -12,6 +12,8 @@ It ran only what this file names.
 | Its measures | A player whose phone was locked gives no sample, and `generator_lag_ms` omits stalls before a read. Compare releases with one generator only |
 | Simulation: a partial stall of a standby and its main connection was link delay | **Too wide, and narrowed.** In 1,200 seeds of stalls, 1,610 of its 1,805 cases held two or more main connections of a node, which must raise an alarm. It now exempts only the others |
 | Simulation: a stall of over 32 s of the only client is link delay | Accepted. It is the documented limit |
+| Simulation: a hedged answer may show `failover`, and a dead standby needs no reply | Accepted. Neither touches eligibility, and the main connection must still reply |
+| Recovery simulation: the operator skips a repeated epoch, and stops a removed node | Accepted. Both cases are known issues |
 | Simulation: seeds and mutations | The seed counts are unchanged, and every earlier mutation remains |
 | Two regression cases that count a node's connections | Accepted. `PartialStallIT` has the same counts and times, but uses the Java client. The originals, which use the SDK, won 7 of 7 questions once they allowed one more connection |
 | Five regression cases with a node of 0.2.0 beside a new one | Accepted. Each mixes releases, and `StoppedUpgradeIT` has their checks of stored data. Two checks are now only unit tests: the removal race with delayed peers, and retention after a restore. Three more cases now start from 0.4.0 |
@@ -62,4 +64,7 @@ The limits of waiting had no written argument. These hold, because a room must n
 
 With the narrower exemption, 4,000 ordinary seeds passed, and 3 of 6,000 with `-Dsimulation.kinds=STALL_CLIENTS` failed. All three also fail with the wider one.
 Seeds 742 and 1791 are the limit of the only client, which the checker misses if another player's connection has not joined.
-Seed 3552 is a bug. All 12 clients stalled for 95 s, and a question opened in that time. It was ruled `unconfirmed` 3.8 s after the stall, without five players. One of them was eligible, and rejoined 2.8 s later.
+Seed 3552 was a bug. All 12 clients stalled for 95 s, and a question opened in that time. It was ruled `unconfirmed` 3.8 s after the stall, without five players. One of them was eligible, and rejoined 2.8 s later.
+
+That seed passes since a held join no longer ends an outage. After that fix, 2,000 ordinary seeds passed, and 5 of the 6,000 failed:
+742, 1791, 1985, 4842 and 5896. In each, a stall of over 40 s holds the only remaining client, which is the limit. The checker was not widened for them.
