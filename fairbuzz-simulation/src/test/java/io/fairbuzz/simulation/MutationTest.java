@@ -132,11 +132,11 @@ class MutationTest {
                 "Math.min(2 * settings.minAllowanceMicros()",
                 "Math.min(settings.minAllowanceMicros()",
                 WaitScenario.HANDOFF),
-        COUNT_PROBES_FROM_BEFORE_THE_OPENING(
+        TIME_OUT_BEFORE_THE_DEADLINE(
                 "gateway/LivenessReporter.java",
-                "probedAt = now;",
-                "probedAt = Math.min(probedAt, now);",
-                WaitScenario.OUTAGE_ACROSS_THE_OPENING),
+                "delivery != null && delivery.isAwaited()",
+                "false",
+                WaitScenario.ANSWER_AT_THE_END_OF_AN_OUTAGE),
         NEVER_PROMPT_A_STANDBY(
                 "primary/Hedger.java",
                 "subscribeStandby.accept(player, attachment);",

@@ -22,6 +22,11 @@ enum WaitScenario {
     }),
     HANDOFF(Setup.STANDBY, Expectation.WIN, run -> run.scheduleAt(0, () -> run.stallLink(1950))),
     OUTAGE_ACROSS_THE_OPENING(Setup.STANDBY, Expectation.WIN, run -> run.scheduleAt(-1950, () -> run.stallLink(2700))),
+    ANSWER_AT_THE_END_OF_AN_OUTAGE(
+            new Setup(Setup.PLAYER_COUNT, PlayerLink.Kind.FIBER, true, 2000), Expectation.WIN, run -> {
+                run.setFastestReaction(1900);
+                run.scheduleAt(0, () -> run.stallUplinks(2600));
+            }),
     OUTAGE_INSIDE_THE_WINDOW(
             new Setup(Setup.PLAYER_COUNT, PlayerLink.Kind.FIBER, true, 30_000),
             Expectation.WIN,

@@ -88,6 +88,20 @@ final class WaitSimulation {
                         socket.stall.extendStall(ProxyStall.Direction.BOTH, computeTimeAfter(durationMillis)));
     }
 
+    void stallUplinks(long durationMillis) {
+        listOpenSockets(0)
+                .forEach(socket ->
+                        socket.stall.extendStall(ProxyStall.Direction.UPLINK, computeTimeAfter(durationMillis)));
+    }
+
+    /** The other players react 50 ms later than player 0. */
+    void setFastestReaction(long reactionMillis) {
+        for (int index = 0; index < players.size(); index++) {
+            players.get(index).recorder.fixedIntent =
+                    new Intent(Intent.Behavior.ANSWER, (reactionMillis + (index == 0 ? 0 : 50)) * 1000, "a");
+        }
+    }
+
     /** Resets the connections of the first {@code playerCount} players. */
     void resetConnections(int playerCount) {
         for (int index = 0; index < playerCount; index++) {
