@@ -31,11 +31,15 @@ function getMaxRoundTripMs(participation) {
   return (getVerdicts(participation)[0]?.at ?? Infinity) - participation.round.requestedAt;
 }
 
-/** Returns the time from the welcome of the answer's connection to the opening. @param {Participation} participation */
+/**
+ * Returns the time from the welcome of the answer's newest connection to the opening. Any copy can be the one that binds.
+ * @param {Participation} participation
+ */
 function getConnectionAgeMs(participation) {
-  const [{ connection }] = getStampedAnswers(participation);
-  const welcome = connection.frames.find(({ frame }) => frame.type === 'welcome');
-  return Math.floor(participation.round.requestedAt - (welcome?.at ?? Infinity));
+  const welcomeTimes = getStampedAnswers(participation).map(
+    ({ connection }) => connection.frames.find(({ frame }) => frame.type === 'welcome')?.at ?? Infinity,
+  );
+  return Math.floor(participation.round.requestedAt - Math.max(...welcomeTimes));
 }
 
 /** @param {Participation} participation */
