@@ -14,7 +14,8 @@ It ran only what this file names.
 | Simulation: a stall of over 32 s of the only client is link delay | Accepted. It is the documented limit |
 | Simulation: a hedged answer may show `failover`, and a dead standby needs no reply | Accepted. Neither touches eligibility, and the main connection must still reply |
 | Recovery simulation: the operator skips a repeated epoch, and stops a removed node | Accepted. Both cases are known issues |
-| Simulation: seeds and mutations | The seed counts are unchanged, and every earlier mutation remains |
+| Simulation: seeds and mutations | The seed counts are unchanged, and every mutation of 0.4.0 remains. The mutation that counts probes from before an opening was dropped when a later rule made it survive, so no seed now proves that rule |
+| Promise check F3 takes the age of the newest connection that carried the answer | Accepted, by reading; it changed after one failed run. Any copy can bind, and the manual says that a new connection can be flagged |
 | Two regression cases that count a node's connections | Accepted. `PartialStallIT` has the same counts and times, but uses the Java client. The originals, which use the SDK, won 7 of 7 questions once they allowed one more connection |
 | Five regression cases with a node of 0.2.0 beside a new one | Accepted. Each mixes releases, and `StoppedUpgradeIT` has their checks of stored data. Two checks are now only unit tests: the removal race with delayed peers, and retention after a restore. Three more cases now start from 0.4.0 |
 | Unit tests of protocol versions 2 and 3 | Accepted. `EarlierRecordsTest` keeps the effects of stored records |
