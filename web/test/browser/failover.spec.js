@@ -43,7 +43,7 @@ test('an answer on a silent connection is delivered through a hedged connection'
   await ada.tapButton('Buzz');
 
   await expect(ada.outcome).toContainText('You won!');
-  expect(ada.countMainConnections()).toBe(2);
+  await expect.poll(() => ada.countMainConnections()).toBe(2);
   expect((await room.waitForRuling()).ranking.map((entry) => entry.reaction_us)).toEqual(ada.getSentReactionsUs());
 });
 

@@ -80,7 +80,8 @@ for (const { signal, roundTripMs } of [
       expect(waitMs).toBeLessThan(RECONNECT_ALLOWANCE_MS);
       await expect(fast.outcome).toContainText('You won!', { timeout: 30_000 });
       await expect(fast.connection).toHaveText('Connected');
-      expect(fast.countMainConnections()).toBeGreaterThan(1);
+      // The ruling can arrive on the standby, before the page has noticed the silence of its main connection.
+      await expect.poll(() => fast.countMainConnections()).toBeGreaterThan(1);
       expect(slow.sentMessages.some(({ type }) => type === 'answer' || type === 'pass')).toBe(true);
     } finally {
       link.stop();
