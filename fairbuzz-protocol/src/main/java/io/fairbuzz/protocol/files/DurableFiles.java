@@ -43,6 +43,11 @@ public final class DurableFiles {
         }
     }
 
+    /** Returns whether {@code file} belongs to an unfinished {@link #replaceFile} or {@link #createFile}. */
+    public static boolean isTemporaryFile(Path file) {
+        return file.getFileName().toString().startsWith(TEMPORARY_PREFIX);
+    }
+
     /** Deletes what a crash during {@link #replaceFile} or {@link #createFile} left in {@code directory}. */
     public static void deleteTemporaryFiles(Path directory) throws IOException {
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, TEMPORARY_PREFIX + "*")) {

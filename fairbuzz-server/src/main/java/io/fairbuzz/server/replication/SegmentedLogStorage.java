@@ -92,8 +92,10 @@ final class SegmentedLogStorage implements LogStorage {
     @Override
     public boolean init(LogStorageOptions options) {
         return runOrHalt("open", () -> {
+            // Another thread replaces the owner file when the node learns its cluster ID.
             List<Path> files = Directories.listFiles(Files.createDirectories(directory)).stream()
-                    .filter(file -> !file.endsWith(ReplicaDirectory.OWNER_FILE_NAME))
+                    .filter(file ->
+                            !file.endsWith(ReplicaDirectory.OWNER_FILE_NAME) && !DurableFiles.isTemporaryFile(file))
                     .toList();
             List<Path> untaggedFiles = new ArrayList<>();
             for (Path file : files) {

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
+import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.server.storage.Directories;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -73,6 +74,16 @@ class SegmentedLogStorageTest {
             String content = Files.readString(file, StandardCharsets.ISO_8859_1);
             Files.writeString(file, content.replace("<" + index + ">", "[" + index + ">"), StandardCharsets.ISO_8859_1);
         }
+    }
+
+    @Test
+    void opensWhileTheOwnerFileIsBeingWritten() throws IOException {
+        appendBatch(1, 3);
+
+        DurableFiles.createFile(directory.resolve(ReplicaDirectory.OWNER_FILE_NAME), _ -> reopenStorage());
+
+        assertThat(fatalErrors).isEmpty();
+        assertThat(storage.getLastLogIndex()).isEqualTo(3);
     }
 
     @Test
