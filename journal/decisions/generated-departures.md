@@ -32,3 +32,9 @@ player's room has over 100 players on average. Awaiting a crash like a closed pa
 
 We first guessed that the slow rooms awaited vanished players without a standby. `bench/explain_waits.py` had blamed the most
 recent event in each room, and that is often a player who vanished at the prompt. Only listing every missing player showed the crashes.
+
+That figure did not last: three runs of commit 8066d810 had a p99 of 10.7 to 11.0 s.
+
+The generator also had a fault of its own. To start round 1 sooner, it kept the cap on link delay until a player's standby had
+joined. Nodes took that round trip of 220 ms for the usual one, and flagged 63 to 66 of 180 honest winners in
+`slow_link_failover`, against 8 to 17. We first blamed the hedge. `experiments/initial-link-delay/` has the fix.
