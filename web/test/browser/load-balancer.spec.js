@@ -40,6 +40,14 @@ test.use(ACCEPT_CERTIFICATE_OPTIONS);
 
 const BUZZER_QUESTION = { answer_window_ms: 10_000, close_after: { answer_count: 1, trailing_ms: 0 } };
 
+/** A stall of both connections of one player counts as their departure, so a test of the reconnect needs a page without a standby. */
+function dropStandbyJoins() {
+  const { send } = WebSocket.prototype;
+  WebSocket.prototype.send = function (data) {
+    if (!JSON.parse(String(data)).standby) send.call(this, data);
+  };
+}
+
 for (const [proxyName, startProxy] of Object.entries({ nginx: startNginx, HAProxy: startHaproxy })) {
   test.describe(`behind ${proxyName}`, () => {
     let stopProxy = async () => {};
@@ -55,7 +63,7 @@ for (const [proxyName, startProxy] of Object.entries({ nginx: startNginx, HAProx
 
     test.afterEach(() => stopProxy());
 
-    for (const fault of ['a pause of their node', 'a stall of their open connections']) {
+    for (const fault of ['a pause of their node', 'a stall of their only connection']) {
       test(`the faster player wins on a 900 ms link after ${fault}`, async ({
         page,
         cluster,
@@ -63,6 +71,7 @@ for (const [proxyName, startProxy] of Object.entries({ nginx: startNginx, HAProx
         room,
         openPhone,
       }) => {
+        if (fault.includes('stall')) await page.addInitScript(dropStandbyJoins);
         const fast = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('fast', site.url));
         const nodeId = fast.receivedMessages.find(({ type }) => type === 'welcome')?.node;
         const [mainNode] = cluster.nodes.filter((node) => node.node_id === nodeId);
