@@ -79,10 +79,10 @@ corrected; [docs/performance.md](../../docs/performance.md) has the latest ones.
 
 | Workload | Runs | This policy | 0.4.0 | Target |
 |---|---|---|---|---|
-| `cuvette_62k`, p99 | 2 | 1,888 and 1,873 | 11,500 | 2,200 |
-| `cuvette_62k`, mean; the oracle has 197 | 2 | 390 and 352 | | 394 |
+| `cuvette_62k`, p99 | 3 | 1,872 to 1,879 | 11,575 | 2,200 |
+| `cuvette_62k`, mean; the oracle has 197 | 3 | 349 to 351 | 1,330 | 394 |
 | `departures_62k`, p99 | 3 | 2,148 to 2,210 | 11,657 | 3,000 |
-| `real_departures_62k`, p99 | 1 | 2,380 | | 3,000 |
+| `real_departures_62k`, p99 | 3 | 10,715 to 10,961 | | 3,000: **missed** |
 | `quiz_10s_20k`, p99 | 1 | 541 | | 2,500 |
 | `slow_link_failover`, median of the killed node's rooms | 1 | 493 | 4,058 | 1,500 |
 | `slow_link_freeze`, the same | 1 | 1,905 | 5,568 | 2,500 |
@@ -90,6 +90,11 @@ corrected; [docs/performance.md](../../docs/performance.md) has the latest ones.
 
 With TLS, `cuvette_62k` had a mean of 351 and a p99 of 1,874; with `client.offer_standby: false`, 421 and 2,548 (one run each).
 In virtual time, `fairness policies` on `mobile_handoffs` went from a mean of 831 to 267, where the oracle has 167.
+
+**The miss on `real_departures_62k`** comes from commit 6bbd891b, which compares silences with the connections just probed: the p99 was 2,474 before it and 10,699 with it, one run each.
+Slow rooms cluster by node and round, and closed pages wait 11 s too, so these are false alarms. The commit stays, because without it a stall of up to 5% of the players names a wrong winner.
+At 10,000 players that alarm never fired, so a fix must be measured at full size. An untested guess: a ping that is awaited anew after a frame counts as a sample, and just after a prompt,
+when periodic pings are postponed, nearly all such samples are players in a handoff. Counting only periodic pings, comparison pings and prompts would remove that bias.
 
 **The miss on `node_loss_30k`** is a vanished player whose standby was on the killed node. Their main connection alone proves nothing, so they get 11.2 s. A shorter timeout
 would lose the answer of a player whose only connection is stalled, because that client needs up to 6.5 s on a fast link to notice and rejoin.
@@ -117,3 +122,12 @@ The target of no lost answer in 100,000 fresh seeds is **missed**: seeds 6,000,0
 
 Earlier runs of about 200,000 seeds on earlier commits found several of the wrong guesses above. They also had five violations of other checks. Four are not traced: two
 missed flags and an unverified round trip on disturbed links, and a usual round trip 52 ms too low. The checker now exempts the fifth, a reply that a dead process owed to an idle standby.
+
+The checker was then narrowed, so that it exempts only stalls too small for an alarm. Of seeds 7,000,000 to 7,024,999 it failed one, 7001113: a stall of a whole node's uplink and a separate
+stall of one player's standby overlapped. Why that node's alarm did not hold the room is not traced.
+
+### A browser test that met the limit
+
+A test behind a load balancer stalled all of a page's open connections, and expected its player to win. It passed only while the standby had not joined yet; with the standby, the player lost in
+2 of 2 runs. That is the stated limit, and it shows what the limit means: a NAT that drops its entries just before a buzz, on a 900 ms link, costs a win that 0.4.0 kept.
+The test now uses a page without a standby.
