@@ -81,6 +81,46 @@ class RecoverCommandIT extends ClusterFixture {
     }
 
     @Test
+    void runningLoneSurvivorKeepsEveryRulingThatItHasServed() throws Exception {
+        startCluster(3, 3_000);
+        try (HostClient host = new HostClient(getClientOptions("n3"))) {
+            List<Ruling> expectedRulings =
+                    Stream.generate(() -> playEmptyQuestion(host)).limit(9).toList();
+            for (Ruling ruling : expectedRulings) {
+                String target = "/v1/rooms/" + ruling.roomId() + "/questions/1/ruling?replica=local";
+                Polling.waitUntil(
+                        () -> host.sendOnce(0, "GET", target, null).join().status() == 200,
+                        "n3 to learn of the commit",
+                        Duration.ofSeconds(10));
+            }
+            for (String nodeId : List.of("n1", "n2")) {
+                cluster.killNode(nodeId);
+                peerAddresses.remove(nodeId);
+            }
+            Thread.sleep(8_000); // n3 ceases to follow the lost leaders.
+
+            assertThat(runRecover("n1,n2", true)).isZero();
+            cluster.addNodes(2);
+
+            waitForStatus(
+                    "every shard to be healthy",
+                    status -> status.shards().stream()
+                            .allMatch(shard -> shard.state().equals("healthy")));
+            assertThat(expectedRulings)
+                    .allSatisfy(ruling -> assertThat(
+                                    host.awaitRuling(ruling.roomId(), 1).join())
+                            .isEqualTo(ruling));
+            cluster.stopNode("n3");
+            cluster.restartNode("n3");
+            cluster.waitUntilReady("n3");
+            assertThat(expectedRulings)
+                    .allSatisfy(ruling -> assertThat(
+                                    host.awaitRuling(ruling.roomId(), 1).join())
+                            .isEqualTo(ruling));
+        }
+    }
+
+    @Test
     void confirmedDiskContinuesItsGamesWhileAnotherNodeIsDown() throws Exception {
         startCluster(3, 3_000);
         waitUntilHealthy(3);
