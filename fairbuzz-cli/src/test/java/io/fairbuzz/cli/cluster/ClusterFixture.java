@@ -61,10 +61,15 @@ abstract class ClusterFixture {
     }
 
     ClusterStatus waitForStatus(String description, Predicate<ClusterStatus> condition) throws Exception {
+        return waitForStatus(description, Duration.ofSeconds(90), condition);
+    }
+
+    ClusterStatus waitForStatus(String description, Duration maxDuration, Predicate<ClusterStatus> condition)
+            throws Exception {
         long startNanos = System.nanoTime();
         try (AdminClient client = new AdminClient(getClientOptions())) {
             try {
-                Polling.waitUntil(() -> condition.test(client.getStatus()), description, Duration.ofSeconds(90));
+                Polling.waitUntil(() -> condition.test(client.getStatus()), description, maxDuration);
             } catch (IOException timeout) {
                 throw new AssertionError(StatusText.formatStatus(client.getStatus()), timeout);
             }

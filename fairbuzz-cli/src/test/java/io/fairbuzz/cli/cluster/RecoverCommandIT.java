@@ -104,6 +104,7 @@ class RecoverCommandIT extends ClusterFixture {
 
             waitForStatus(
                     "every shard to be healthy",
+                    Duration.ofSeconds(60),
                     status -> status.shards().stream()
                             .allMatch(shard -> shard.state().equals("healthy")));
             assertThat(expectedRulings)
