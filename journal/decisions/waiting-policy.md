@@ -104,7 +104,7 @@ would lose the answer of a player whose only connection is stalled, because that
 `slow_link_failover` flagged 66 of 180 honest winners, every one on a 900 ms link, against 8 to 17 with 0.4.0. The first guess, that those players are hedged and lose their round-trip
 bound, was wrong: 543 of 549 such answers came on the main connection, with a usual round trip of 220 ms. The load generator caps a link at 220 ms until the player's standby has joined,
 and the server keeps the shortest sample for one or two minutes. Without that cap, 14 winners were flagged, and 10 with a frozen node. The cap also shortens the frozen node's median
-to 1,255 ms, so the table has the runs without it. The change is [a patch](../../experiments/initial-link-delay/real-delay-after-welcome.patch), not yet applied; on a trace with
+to 1,255 ms, so the table has the runs without it. The change is `experiments/initial-link-delay/real-delay-after-welcome.patch`, not yet applied; on a trace with
 a long stall, it can postpone round 1.
 
 ### Simulation
