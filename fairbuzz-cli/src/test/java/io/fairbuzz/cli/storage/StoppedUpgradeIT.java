@@ -8,6 +8,7 @@ import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
 import io.fairbuzz.cli.quiz.ScriptedConnection;
 import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.host.FeedEvent;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.PlayerPage;
@@ -17,6 +18,7 @@ import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.host.TokenResponse;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +97,17 @@ class StoppedUpgradeIT {
                 }
                 player.sendClose(1000, "leave");
                 player.closeCode.join();
+                // Release 0.2.0 would await a seat whose release is not committed for 5 minutes.
+                Polling.waitUntil(
+                        () -> HostJson.MAPPER
+                                        .readTree(client.sendWithRetry("GET", "/v1/rooms/" + roomId, null)
+                                                .join()
+                                                .body())
+                                        .get("player_count")
+                                        .asInt()
+                                == 0,
+                        "the release of the seat",
+                        Duration.ofSeconds(30));
                 return roomId;
             });
         }
