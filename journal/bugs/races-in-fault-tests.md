@@ -10,3 +10,6 @@ Each test had passed before. A model that wrote none of the changes checked the 
 | After the loss of two of three nodes, one of nine rulings got `data_may_be_lost` | By inference, the survivor had not yet learned of that commit. Release 0.4.0 uses the same commit index. Four runs on each release did not repeat it | `RecoverCommandIT` has the same steps and limits, after the survivor has served each ruling |
 
 Sending the commit index at once, not with the next heartbeat, would narrow the last window but not close it. It was not tried.
+
+In the next run, `StoppedUpgradeIT` hung for 5 minutes while release 0.2.0 ran, which is the time for which a seat is kept. By inference, release 0.1.0 had
+stopped before it committed a leave. The test now waits for each seat's release. That change has had no independent check.
